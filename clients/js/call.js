@@ -14,13 +14,13 @@ const CURSOR_REFUSAL_STATUSES = [409, 410];
 const OVERLOAD_CODE = '"router_overloaded"';
 /** A refusal by this many routers is the service's, and asking all would multiply its load. */
 const MAX_ASKED_ROUTERS = 3;
+/** The request may be what kills them, so a response ends after this many, at whichever routers. */
+const MAX_LOST_REPLICAS = 4;
 
 const countItem = (items, item) => items.filter((each) => each === item).length;
 
 /** Shared by a client's requests, so that only the first ones wait for a router that has failed. */
 export class RouterPool {
-  /** A response has begun well within the silence timeout, and no exchange has timed out since. */
-  isPathFast = false;
   #failedAt;
 
   constructor(urls) {
@@ -81,7 +81,7 @@ export class ResumableCall {
   #sourceUrl = null;
   #wasSourceSilent = false;
   #isAttachOnly = false;
-  /** The exchange goes to #sourceUrl, which has asked for it, or whose cursor another has refused. */
+  /** The exchange goes to #sourceUrl, whose cursor another has refused. */
   #isRecheck = false;
   #skipsBackoff = false;
   /** The first exchange let its router refuse for mere slowness. null before that exchange. */
@@ -92,7 +92,7 @@ export class ResumableCall {
   /** ownsId: the driver has created the request's ID, and can create another. */
   constructor(body, routers, timeouts, ownsId) {
     this.#ownsId = ownsId;
-    this.response = new ResumableResponse(body);
+    this.response = new ResumableResponse(body, ownsId);
     this.#routers = routers;
     this.#timeouts = timeouts;
   }
@@ -100,7 +100,7 @@ export class ResumableCall {
   beginExchange(now) {
     const triedUrls = this.#triedUrls;
     this.needsNewId = false;
-    this.routerUrl = this.#isRecheck ? this.#sourceUrl : this.#routers.chooseRouter(now, triedUrls);
+    if (!this.response.hasNewReceipt) this.routerUrl = this.#isRecheck ? this.#sourceUrl : this.#routers.chooseRouter(now, triedUrls);
     const maxDelayMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** Math.floor(triedUrls.length / this.#routers.size));
     const delayMs = triedUrls.length && !this.#skipsBackoff ? Math.random() * maxDelayMs : 0;
     // A router that is tried again may be slow rather than dead, and each reconnect adds to its load.
@@ -111,8 +111,7 @@ export class ResumableCall {
     this.#canFailOver ??= this.#routers.hasAlternative(this.routerUrl, now);
     // If all other routers have failed recently, leaving this one early would gain nothing.
     if (isFirst && !this.#canFailOver && this.#routers.size > 1) this.#headTimeoutCount = MAX_SILENCE_DOUBLINGS - 1;
-    const mayMissHead = !(this.#ownsId || this.#routers.isPathFast);
-    const { header, body } = this.response.beginExchange(this.#isAttachOnly, isFirst && this.#canFailOver, mayMissHead);
+    const { header, body } = this.response.beginExchange(this.#isAttachOnly, isFirst && this.#canFailOver);
     this.#startedAt = now + delayMs;
     this.#hasProgress = false;
     this.#readAt = Infinity;
@@ -126,9 +125,10 @@ export class ResumableCall {
 
   feedData(data, now) {
     const events = this.response.feedData(data);
-    if (this.#readAt === Infinity) this.#routers.isPathFast = now - this.#startedAt < this.#timeouts.silenceTimeoutMs / 2;
     this.#readAt = now;
-    if (!this.#hasProgress && (events.length || now - this.#startedAt > this.#timeouts.silenceTimeoutMs)) {
+    const hasProgress = events.length || now - this.#startedAt > this.#timeouts.silenceTimeoutMs;
+    // Heartbeats during a commit would otherwise renew the deadline for as long as commits time out.
+    if (hasProgress && !this.#hasProgress && !this.response.receipt) {
       this.#hasProgress = true;
       this.#routers.recordSuccess(this.routerUrl);
     }
@@ -138,8 +138,8 @@ export class ResumableCall {
   /** Returns whether another exchange follows. */
   endExchange(now) {
     const { reply, hasEnded, canReconnect, cursor } = this.response;
-    if (this.response.needsAcknowledgment) {
-      this.#prepareAcknowledgment();
+    if (this.response.hasNewReceipt) {
+      this.#prepareCommit();
       return true;
     }
     if (!hasEnded || ROUTER_FAULT_STATUSES.includes(reply?.status)) this.#routers.recordFailure(this.routerUrl, now);
@@ -147,7 +147,6 @@ export class ResumableCall {
     const isSilent = now - this.#readAt > this.#timeouts.silenceTimeoutMs / 2;
     if (isSilent) this.#silenceCount = Math.min(this.#silenceCount + 1, MAX_SILENCE_DOUBLINGS);
     const hasTimedOut = this.#readAt === Infinity && !reply && now - this.#startedAt > this.#timeouts.silenceTimeoutMs / 2;
-    if (hasTimedOut || isSilent) this.#routers.isPathFast = false;
     if (hasTimedOut && this.#headTimeoutCount < MAX_SILENCE_DOUBLINGS) {
       // The caller's retry would start with the shortest timeout, so the longer one gets a round here.
       this.#headTimeoutCount++;
@@ -179,19 +178,21 @@ export class ResumableCall {
     this.#refusalCount = this.#headTimeoutCount = 0;
   }
 
-  #prepareAcknowledgment() {
+  /** The timeouts stay, since the path is the same. No router is better than another for a receipt. */
+  #prepareCommit() {
     this.#routers.recordSuccess(this.routerUrl);
-    this.#recordProgress();
-    this.#sourceUrl = this.routerUrl;
-    this.#wasSourceSilent = false;
-    this.#isRecheck = this.#wasCut = true;
+    this.#triedUrls = [];
+    this.#deadline = Infinity;
+    this.#refusalCount = 0;
+    this.#sourceUrl = null;
+    this.#isRecheck = false;
   }
 
   /** A cut may be the connection's fault alone, so it does not rule out the router. */
   #updateSource(isSilent) {
-    const { cursor, hasEnded, hasNewCursor } = this.response;
+    const { cursor, hasEnded, hasNewCursor, receipt } = this.response;
     const isSource = this.routerUrl === this.#sourceUrl;
-    const isCut = cursor !== "" && this.#readAt < Infinity && !hasEnded;
+    const isCut = cursor !== "" && this.#readAt < Infinity && !hasEnded && !receipt;
     if (this.response.isRedirected) {
       this.#sourceUrl = null;
     } else if (isCut && (isSource || this.#hasProgress || hasNewCursor)) {
@@ -204,12 +205,11 @@ export class ResumableCall {
 
   #shouldRetryReply({ status, headers, body }) {
     const isRetryable = headers["x-should-retry"] !== "false";
-    const canRestart = this.#ownsId && this.#wasCut && !this.response.hasOutput;
-    if (status === 409 && canRestart && !this.#isRecheck && !this.#isAttachOnly) {
-      // An exchange that was cut has taken the ID. The caller has seen neither that ID nor any output.
+    if (this.response.receipt) return status === 429 || status >= 500;
+    if (status >= 500 && this.response.lostReplicaCount >= MAX_LOST_REPLICAS) return false;
+    if (status === 409 && this.#ownsId && this.#wasCut) {
+      // An exchange that was cut has taken the ID, which no cursor is bound to.
       // The deadline and the longer timeouts stay, or a slow path would lose each new ID too.
-      this.response.discardAnswer();
-      this.#wasCut = false;
       return (this.needsNewId = true);
     }
     // The claim of an exchange that was cut lasts until the ledger notices its router's failure.

@@ -61,7 +61,7 @@ class CallDriver {
   async *readEvents() {
     const call = this.#call;
     do {
-      if (call.needsNewId) [this.requestId, this.headers] = [createRequestId(), null];
+      if (call.needsNewId) [this.requestId, this.headers] = [createRequestId(), call.response.cursor ? this.headers : null];
       const exchange = call.beginExchange(performance.now());
       if (exchange.delayMs) await new Promise((resolve) => setTimeout(resolve, exchange.delayMs));
       yield* this.#readExchange(exchange);
@@ -137,9 +137,9 @@ async function fetchResumable(request, init, baseFetch, routers, timeouts) {
   callerSignal.addEventListener("abort", abort);
   lifetime.signal.addEventListener("abort", () => {
     callerSignal.removeEventListener("abort", abort);
-    if (!call.response.cursor || call.response.hasEnded) return;
+    if (!call.response.cursor || call.response.hasEnded || call.response.receipt) return;
     // If this fails, the replica stops by itself a few seconds later.
-    sendRequest(driver.requestId, `${call.response.cursor}.cancel`, body, AbortSignal.timeout(CANCEL_TIMEOUT_MS))
+    sendRequest(driver.requestId, call.response.formatCancelHeader(), body, AbortSignal.timeout(CANCEL_TIMEOUT_MS))
       .then((response) => response.arrayBuffer())
       .catch(() => {});
   });

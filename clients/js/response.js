@@ -10,7 +10,8 @@ const REPLY_BODY_PREFIX = "\n: ";
 const END_COMMENT = ": spotmesh-end";
 const ERROR_COMMENT = ": spotmesh-error";
 const REDIRECT_COMMENT = ": spotmesh-redirect";
-const ACKNOWLEDGE_COMMENT = ": spotmesh-acknowledge";
+const RECEIPT_PREFIX = ": spotmesh-receipt ";
+const LOST_PREFIX = ": spotmesh-lost ";
 const KEEP_ALIVE_COMMENT = ": keep-alive";
 /** Each router tries several replicas, and the request may be what makes them fail. */
 const MAX_REDIRECTS = 2;
@@ -26,9 +27,13 @@ export class ResumableResponse {
   /** `{ status, headers, body }`, if the current exchange ended with a whole HTTP response. */
   reply = null;
   /** The current exchange's router asks for another exchange with itself. */
-  needsAcknowledgment = false;
+  hasNewReceipt = false;
   /** It asks for an exchange with another router. */
   isRedirected = false;
+  /** The caller has all but the answer's end, which any router returns for this. */
+  receipt = "";
+  lostReplicaCount = 0;
+  #idSuffix;
   #redirectCount = 0;
   #requestBody;
   #offset = 0;
@@ -39,7 +44,8 @@ export class ResumableResponse {
   #partialBlock = [];
   #pendingEvents = "";
 
-  constructor(requestBody) {
+  constructor(requestBody, isIdReplaceable) {
+    this.#idSuffix = isIdReplaceable ? ".replaceable" : "";
     this.#requestBody = requestBody;
   }
 
@@ -56,28 +62,28 @@ export class ResumableResponse {
   }
 
   /** Returns the Spotmesh-Resume header and the body of the next request. */
-  beginExchange(isAttachOnly, canFailOver, mayMissHead) {
+  beginExchange(isAttachOnly, canFailOver) {
+    const isRetry = !this.hasNewReceipt;
     this.reply = null;
-    this.needsAcknowledgment = this.isRedirected = false;
+    this.hasNewReceipt = this.isRedirected = false;
     this.#initialPosition = [this.cursor, this.#offset];
     this.#decoder = new TextDecoder();
     this.#partialBlock = [];
     this.#pendingEvents = "";
-    if (!this.cursor) {
-      return { header: `new${canFailOver ? ".failover" : ""}${mayMissHead ? ".acknowledge" : ""}`, body: this.#requestBody };
-    }
+    if (this.receipt) return { header: isRetry ? "commit.retry" : "commit", body: encoder.encode(this.receipt) };
+    const suffix = this.#idSuffix + (this.lostReplicaCount ? `.lost${this.lostReplicaCount}` : "");
+    if (!this.cursor) return { header: `new${canFailOver ? ".failover" : ""}${suffix}`, body: this.#requestBody };
     const transcript = encoder.encode(this.#transcript);
     const body = new Uint8Array(this.#requestBody.length + transcript.length);
     body.set(this.#requestBody);
     body.set(transcript, this.#requestBody.length);
     const header = [this.cursor, this.#offset, ++this.#attachNumber, transcript.length].join(".");
-    return { header: isAttachOnly ? header + ATTACH_ONLY_SUFFIX : header, body };
+    return { header: header + (isAttachOnly ? ATTACH_ONLY_SUFFIX : "") + suffix, body };
   }
 
-  /** Call only without hasOutput. The next exchange starts a new response. */
-  discardAnswer() {
-    this.cursor = this.#transcript = "";
-    this.#offset = 0;
+  /** Send it with the original body. */
+  formatCancelHeader() {
+    return `${this.cursor}.cancel${this.#idSuffix}`;
   }
 
   /** An exchange that ends with a reply had no record, and its cursors name no answer. */
@@ -112,8 +118,12 @@ export class ResumableResponse {
       this.#offset = 0;
     } else if (block.startsWith(RENEWAL_PREFIX)) {
       this.cursor = block.slice(RENEWAL_PREFIX.length);
-    } else if (block === ACKNOWLEDGE_COMMENT) {
-      this.needsAcknowledgment = true;
+    } else if (block.startsWith(RECEIPT_PREFIX)) {
+      this.receipt = block.slice(RECEIPT_PREFIX.length);
+      this.hasNewReceipt = true;
+      return this.#takeEvents();
+    } else if (block.startsWith(LOST_PREFIX)) {
+      this.lostReplicaCount = Number(block.slice(LOST_PREFIX.length));
     } else if (block === REDIRECT_COMMENT && this.#redirectCount < MAX_REDIRECTS) {
       this.isRedirected = true;
       this.#redirectCount++;

@@ -59,6 +59,33 @@ def test_transport_may_give_up_only_after_a_fault(run):
     assert report.reconnected_without_fault == 1
 
 
+DUPLICATE = {"request_key": 1, "router_index": 2, "flag_bits": Flag.MARKED_COMPLETE | Flag.DUPLICATE}
+
+
+def test_chain_that_loses_its_id_to_a_duplicate_may_fail_without_a_fault(run):
+    run.add_chain({"router_index": 1}, {"router_index": 2, "status": 409}, **FAILURE)
+    run.add_attempt(**DUPLICATE)
+    report = run.check()
+    assert (report.passed, report.failed_streams) == (True, {"duplicate_completed": 1})
+
+
+@pytest.mark.parametrize(
+    ("statuses", "duplicate"),
+    [
+        ([409], DUPLICATE | {"request_key": 2}),
+        ([409], DUPLICATE | {"flag_bits": Flag.DUPLICATE, "outcome": Outcome.HANG_UP}),
+        ([409], DUPLICATE | {"send_s": 1.4}),
+        ([410], DUPLICATE),
+        ([409, 0], DUPLICATE),
+    ],
+    ids=["other ID", "no marker", "sent later", "no conflict", "conflict is not last"],
+)
+def test_duplicate_excuses_only_a_conflict_with_its_completion(run, statuses, duplicate):
+    run.add_chain({"router_index": 1}, *({"router_index": 2, "status": each} for each in statuses), **FAILURE)
+    run.add_attempt(**duplicate)
+    assert any("gave up" in violation.clause for violation in run.check().violations)
+
+
 def test_running_routers_may_cut_a_chain_while_the_ledger_has_a_fault(run):
     run.add_fault("pause", 95, 130, role="ledger", names=["ledger-1"])
     run.add_chain({"router_index": 1}, {"router_index": 2}, **FAILURE)

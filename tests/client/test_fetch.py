@@ -21,9 +21,9 @@ from tests.support.scripted_engine import ScriptedEngine
 pytestmark = pytest.mark.external
 
 PACKAGE_DIRECTORY = Path(__file__).parents[2] / "clients/js"
-FETCH_ANSWER = """async ({ moduleUrl, options, apiKey, body, cancels }) => {
+FETCH_ANSWER = """async ({ moduleUrl, options, headers, body, cancels }) => {
   const { createResumingFetch } = await import(moduleUrl);
-  const init = { method: "POST", headers: { authorization: `Bearer ${apiKey}` }, body: JSON.stringify(body) };
+  const init = { method: "POST", headers, body: JSON.stringify(body) };
   let text = "";
   try {
     const response = await createResumingFetch(options)("http://127.0.0.1:1/v1/chat/completions", init);
@@ -39,13 +39,16 @@ FETCH_ANSWER = """async ({ moduleUrl, options, apiKey, body, cancels }) => {
 }"""
 
 
-def build_arguments(pair, body, module_url, cancels=False, **options):
+def build_arguments(pair, body, module_url, headers=None, cancels=False, **options):
     options = {"routerUrls": pair.urls, "silenceTimeoutMs": 30_000, **options}
-    return {"moduleUrl": module_url, "options": options, "apiKey": API_KEY, "body": body, "cancels": cancels}
+    headers = {"authorization": f"Bearer {API_KEY}", **(headers or {})}
+    return {"moduleUrl": module_url, "options": options, "headers": headers, "body": body, "cancels": cancels}
 
 
-async def run_in_node(pair, body, **options):
-    arguments = json.dumps(build_arguments(pair, body, (PACKAGE_DIRECTORY / "index.js").as_uri(), **options))
+async def run_in_node(pair, body, headers=None, **options):
+    arguments = json.dumps(
+        build_arguments(pair, body, (PACKAGE_DIRECTORY / "index.js").as_uri(), headers, **options)
+    )
     code = f"console.log(JSON.stringify(await ({FETCH_ANSWER})({arguments})))"
     process = await asyncio.create_subprocess_exec(
         "node", "--input-type=module", "--eval", code, stdout=asyncio.subprocess.PIPE

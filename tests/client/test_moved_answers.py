@@ -1,22 +1,24 @@
 """An answer changes its replica, and the client misses that, or its router finds no replica."""
 
 import asyncio
+import contextlib
 import copy
 import json
 import time
-from functools import partial
 from unittest.mock import patch
 
+import httpx2
 import pytest
 
 from spotmesh.client.response import MAX_REDIRECTS
+from spotmesh.protocol.envelope import MAX_LOST_REPLICAS
 from spotmesh.router import errors
 from spotmesh.router.directory import DirectoryUpdate
 from spotmesh.router.streams.cursor import CURSOR_RENEWAL_S, MAX_CURRENT_AGE_S
 from spotmesh.router.streams.failure_history import MAX_FAILURES
 from tests.client.test_fetch import join_text, run_in_node
 from tests.client.test_partial_partition import cut_streams, make_replica_unreachable, run_in_python
-from tests.client.test_transport import EXPECTED_TEXT, LONG_TIMEOUTS, REQUEST
+from tests.client.test_transport import EXPECTED_TEXT, REQUEST
 from tests.router.dispatch.test_reconnection import FIELDS, begin_answer, get_retry_status, kill_router
 from tests.support.data_plane import wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
@@ -54,7 +56,7 @@ async def test_client_that_missed_the_cursor_of_a_move_still_gets_its_answer(tmp
 
 @pytest.mark.parametrize("is_streaming", [True, False])
 @pytest.mark.parametrize("run_client", CLIENTS)
-async def test_moved_answer_is_acknowledged_at_its_own_router(tmp_path, run_client, is_streaming):
+async def test_moved_answer_is_completed_at_its_own_router(tmp_path, run_client, is_streaming):
     async with start_router_pair(tmp_path, 2) as pair:
         pair.second.proxy.close()
         fetching = asyncio.create_task(run_client(pair, REQUEST | {"stream": is_streaming}))
@@ -64,15 +66,15 @@ async def test_moved_answer_is_acknowledged_at_its_own_router(tmp_path, run_clie
 
 
 @pytest.mark.parametrize("is_streaming", [True, False])
-@pytest.mark.parametrize("ends_during_wait", [True, False])
-async def test_continuation_does_not_replace_an_answer_that_its_router_may_commit(
-    tmp_path, is_streaming, ends_during_wait
+async def test_router_that_the_client_has_left_does_not_take_the_id_from_a_continuation(
+    tmp_path, is_streaming
 ):
     async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
         receiver, exchange, generation = await begin_answer(pair, engine, FIELDS | {"stream": is_streaming})
         generation.expect_silence()
         # The copy is the client, and its connection has fallen silent.
         client = copy.deepcopy(receiver)
+        receiver.response.feed_data = lambda data: b""
         pair.first.dispatcher.evacuator.run_tick = lambda *_: None  # It would take the pause for slowness.
         await pair.plane.add_replica(other_engine := ScriptedEngine(lambda each: each.add_text("other")))
         pair.second.worker._subset.apply_update(
@@ -81,45 +83,30 @@ async def test_continuation_does_not_replace_an_answer_that_its_router_may_commi
         await wait_until(lambda: len(pair.second.dispatcher.balancer.links) == 2)
         make_replica_unreachable(pair.second, "slot-0")
         continuation = client.start_exchange(pair.second)
-        await (wait_until(lambda: other_engine.requests) if ends_during_wait else continuation)
+        await wait_until(lambda: other_engine.requests)
         generation.add_text("two")
         generation.finish()
-        await asyncio.gather(exchange, continuation)
-        assert client.response.reply.headers["x-should-retry"] == "true"
-        assert client.raw_body.count(b"spotmesh-cursor") == 1
-        await client.run_exchange(pair.first)
-        assert get_text(client) == "one two"
+        await exchange
+        other_engine.generations[0].finish()
+        await continuation
+        assert get_text(client) == "one " * is_streaming + "other"
 
 
-async def test_first_cursor_is_acknowledged_at_the_clients_request(tmp_path):
-    async with start_router_pair(tmp_path) as pair:
-        unseen = ManualClient(FIELDS | {"max_tokens": 1})
-        unseen.response.begin_exchange = partial(unseen.response.begin_exchange, may_miss_head=True)
-        await unseen.run_single_exchange(pair.first)
-        assert unseen.response.needs_acknowledgment
-        await wait_until(lambda: not pair.first.dispatcher.streams)
-        async with pair.create_client(**LONG_TIMEOUTS) as client:
-            reply = await client.post("/v1/chat/completions", json=REQUEST, headers={"Idempotency-Key": "id"})
-        assert (reply.json()["choices"][0]["message"]["content"], await get_retry_status(pair)) == (
-            EXPECTED_TEXT,
-            409,
-        )
-
-
+@pytest.mark.parametrize("is_streaming", [True, False])
 @pytest.mark.parametrize("run_client", CLIENTS)
-async def test_transport_starts_an_unseen_answer_again_if_its_replica_dies_after_the_commit(
-    tmp_path, run_client
+async def test_transport_replaces_its_id_if_its_replica_dies_after_the_commit(
+    tmp_path, run_client, is_streaming
 ):
     async with start_router_pair(tmp_path, 2) as pair:
         ledger, verdicts = pair.first.dispatcher.ledger, []
         commit = ledger.commit
         ledger.commit = lambda key, token, *_: commit(key, token, verdicts.append)
-        fetching = asyncio.create_task(run_client(pair, REQUEST | {"stream": False}))
+        fetching = asyncio.create_task(run_client(pair, REQUEST | {"stream": is_streaming}))
         await wait_until(lambda: verdicts)
         ledger.commit = commit
         next(each for each in pair.plane.replicas if len(each.replica.answers)).kill()
         cut_streams(pair.first)
-        assert join_text(await fetching, is_streaming=False) == EXPECTED_TEXT
+        assert join_text(await fetching, is_streaming) == EXPECTED_TEXT
 
 
 @pytest.mark.parametrize("fault", ["unavailable", "engine_exit", "no_room"])
@@ -160,6 +147,34 @@ async def test_request_that_fails_at_every_router_gets_its_error_event(tmp_path)
             await client.run_exchange(router)
         assert client.response.has_error_event and client.events.count(b"replica_failed") == 1
         assert len(engine.requests) == (1 + MAX_REDIRECTS) * (1 + MAX_FAILURES)
+
+
+@pytest.mark.parametrize("is_streaming", [True, False])
+@pytest.mark.parametrize("run_client", CLIENTS)
+async def test_request_that_kills_agents_reaches_four_replicas(tmp_path, run_client, is_streaming):
+    def kill_agent(generation):
+        generation.add_text("a")
+        handle = next(each for each in pair.plane.replicas if each.replica.engine.generations == [generation])
+        asyncio.get_running_loop().call_later(0.05, handle.kill)
+
+    engines = [ScriptedEngine(kill_agent) for _ in range(MAX_LOST_REPLICAS + 2)]
+    async with start_router_pair(tmp_path, engines=engines) as pair:
+        with contextlib.suppress(httpx2.RemoteProtocolError):
+            await run_client(pair, REQUEST | {"stream": is_streaming})
+        assert sum(bool(engine.requests) for engine in engines) == MAX_LOST_REPLICAS
+
+
+async def test_replicas_that_an_earlier_router_has_lost_count_toward_the_limit(tmp_path):
+    def crash_engine(generation):
+        generation.add_text("a")
+        generation.cut("engine_failure")
+
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine(crash_engine)]) as pair:
+        client = ManualClient(FIELDS)
+        client.response.lost_replica_count = MAX_LOST_REPLICAS - 1
+        await client.run_exchange(pair.first)
+        assert (client.response.has_error_event, len(engine.requests)) == (True, 1)
+        assert client.response.lost_replica_count == MAX_LOST_REPLICAS
 
 
 def advance_wall_clock(module_name, duration_s):

@@ -2,11 +2,9 @@
 
 import asyncio
 
-import pytest
-
 from tests.client.test_fetch import join_text
-from tests.client.test_partial_partition import cut_streams, run_in_python
-from tests.client.test_transport import EXPECTED_TEXT, LONG_TIMEOUTS, REQUEST
+from tests.client.test_partial_partition import cut_streams
+from tests.client.test_transport import LONG_TIMEOUTS, REQUEST
 from tests.support.data_plane import wait_until
 from tests.support.router_pair import start_router_pair
 from tests.support.scripted_engine import ScriptedEngine
@@ -34,22 +32,6 @@ async def pause_until_reconnects(pair, replica, fetching):
     cut_streams(pair.first)
     await wait_until(has_enough_reconnects)
     replica.proxy.is_forwarding.set()
-
-
-@pytest.mark.parametrize("is_streaming", [True, False])
-async def test_committed_answer_arrives_after_the_pause(tmp_path, is_streaming):
-    async with start_router_pair(tmp_path, 2) as pair:
-        ledger, verdicts = pair.first.dispatcher.ledger, []
-        commit = ledger.commit
-        ledger.commit = lambda key, token, *_: commit(key, token, verdicts.append)
-        # The transport cannot replace this ID, and so cannot start again.
-        body, headers = REQUEST | {"stream": is_streaming}, {"Idempotency-Key": "id"}
-        fetching = asyncio.create_task(run_in_python(pair, body, headers))
-        await wait_until(lambda: verdicts)
-        ledger.commit = commit
-        replica = next(each for each in pair.plane.replicas if len(each.replica.answers))
-        await pause_until_reconnects(pair, replica, fetching)
-        assert join_text(await fetching, is_streaming) == EXPECTED_TEXT
 
 
 async def read_stream(pair, texts):

@@ -15,6 +15,7 @@ from spotmesh.router import errors
 RECONNECT_TIMEOUT_S = 15.0
 CURSOR = b": spotmesh-cursor C\n\n"
 RECORD = b"data: a\n\n:+[1]\t\n\n"
+RECEIPT = b': spotmesh-receipt "R"\n\n'
 MARKER = b"data: finish\n\ndata: [DONE]\n\n"
 END = MARKER + b": spotmesh-end\n\n"
 
@@ -57,7 +58,7 @@ def test_reply_restores_the_cursor_with_which_the_exchange_began():
 
 def run_call(respond, urls="abcde", pool=None):
     """respond(index) returns an exchange's body, or its reply. Return the exchanges and the time."""
-    (pool := pool or RouterPool(urls)).is_path_fast = True
+    pool = pool or RouterPool(urls)
     call = ResumableCall(b"{}", pool, random.Random(1), reconnect_timeout_s=RECONNECT_TIMEOUT_S)
     exchanges, now = [], 0.0
     while not exchanges or call.end_exchange(now):
@@ -224,17 +225,33 @@ def test_new_request_on_a_slow_path_gets_the_longest_timeout_before_the_call_fai
     assert timeouts_s == [factor * SILENCE_TIMEOUT_S for factor in (1, 2, 4, 8)]
 
 
-@pytest.mark.parametrize("owns_id", [True, False])
-def test_callers_id_is_committed_without_an_acknowledgment_only_on_a_path_that_was_fast(owns_id):
-    pool, headers = RouterPool("a"), []
-    for head_s in (0.1, 0.1, 1.5, 0.1, None, 0.1):
-        call = ResumableCall(b"", pool, random.Random(1), owns_id=owns_id)
-        headers.append(call.begin_exchange(0).resume_header)
-        if head_s:
-            call.feed_data(CURSOR + END, head_s)
-        call.end_exchange(head_s or SILENCE_TIMEOUT_S)
-    indexes = [index for index, header in enumerate(headers) if header == "new.acknowledge"]
-    assert indexes == ([] if owns_id else [0, 3, 5])
+def test_receipt_goes_to_its_router_at_once_and_then_to_the_others():
+    results = [CURSOR + RECORD + RECEIPT, b"", create_reply(504, False), create_reply(503), END]
+    _, *exchanges = run_call(results.__getitem__, "abc")[0]
+    assert (format_routers(exchanges), exchanges[0].delay_s) == ("abcb", 0)
+    assert [each.resume_header for each in exchanges] == ["commit"] + ["commit.retry"] * 3
+    assert {each.body for each in exchanges} == {b'"R"'}
+
+
+@pytest.mark.parametrize("status", [400, 409, 410])
+def test_refused_receipt_ends_the_call(status):
+    assert len(run_call([CURSOR + RECEIPT, create_reply(status)].__getitem__)[0]) == 2
+
+
+def test_keep_alives_during_a_commit_do_not_renew_the_reconnect_timeout():
+    _, now = run_call(lambda index: b": keep-alive\n\n" * (index < 1000) if index else CURSOR + RECEIPT)
+    assert RECONNECT_TIMEOUT_S <= now < RECONNECT_TIMEOUT_S + 1.1
+
+
+def test_transport_keeps_its_cursor_when_it_replaces_a_taken_id():
+    call = ResumableCall(b"{}", RouterPool("a"), random.Random(1), owns_id=True)
+    assert call.begin_exchange(0).resume_header == "new.replaceable"
+    call.feed_data(CURSOR + RECORD, 0)
+    assert call.end_exchange(0) and not call.needs_new_id
+    call.begin_exchange(0)
+    call.response.set_reply(create_reply(409, False))
+    assert call.end_exchange(0) and call.needs_new_id
+    assert call.begin_exchange(0).resume_header == f"C.{len(RECORD)}.2.4.replaceable"
 
 
 @pytest.mark.parametrize("round_trip_s", [3, 8])

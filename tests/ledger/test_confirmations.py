@@ -10,7 +10,13 @@ from spotmesh.ledger import selection as selection_module
 from spotmesh.ledger import shard_client as shard_client_module
 from spotmesh.ledger import verdicts as verdicts_module
 from spotmesh.ledger.format import NEEDS_CONFIRMATION, build_records, get_batch_key
-from spotmesh.protocol.ledger import Request, Verdict, derive_token, make_revocation
+from spotmesh.protocol.ledger import (
+    Request,
+    Verdict,
+    create_tentative_token,
+    derive_final_token,
+    make_revocation,
+)
 from tests.ledger.deployment import wait_until_settled
 from tests.support.ledger_cluster import claim_id, commit_id, complete_id
 from tests.support.ledger_model import LogFixture, make_key, make_records, run_now
@@ -108,16 +114,40 @@ async def test_worker_without_confirmations_completes_ids_and_gets_known_verdict
     assert [await complete_id(client, b"old") for _ in range(2)] == [Verdict.GRANTED, Verdict.COMPLETED]
 
 
-async def test_shared_token_is_revoked_only_on_request(deployment, client, no_confirmation_timeout):
-    token, requests = derive_token(b"handle"), []
-    client.commit(KEY, token, lambda _: None, lambda: requests.append(token))
+async def test_final_token_is_never_revoked(deployment, client, no_confirmation_timeout):
+    token = derive_final_token(b"handle")
+    client.commit(KEY, token, lambda _: None, is_final=True)
     client._shards[0]._flush()
     client.release(KEY, token)
-    assert requests == [token]
     assert not client.has_pending_revocations
     other_client = await deployment.start_client()
     assert await commit_id(other_client, b"id", token) is Verdict.GRANTED
     assert await complete_id(other_client, b"id") is Verdict.COMPLETED
+
+
+@pytest.mark.parametrize("is_revoked_first", [True, False])
+async def test_final_token_replaces_only_a_tentative_one_of_its_answer(client, is_revoked_first):
+    tentative_token, final_token = create_tentative_token(b"handle"), derive_final_token(b"handle")
+    assert await commit_id(client, b"id", tentative_token) is Verdict.GRANTED
+    for token in (tentative_token ^ 1, derive_final_token(b"other")):
+        assert await commit_id(client, b"id", token) is Verdict.COMPLETED
+    if is_revoked_first:
+        client.revoke(KEY, tentative_token)
+        await wait_until_settled(client)
+    assert await commit_id(client, b"id", final_token) is Verdict.GRANTED
+    client.revoke(KEY, tentative_token)
+    await wait_until_settled(client)
+    assert await commit_id(client, b"id", tentative_token) is Verdict.COMPLETED
+    assert await complete_id(client, b"id") is Verdict.COMPLETED
+    assert await commit_id(client, b"id", final_token) is Verdict.GRANTED
+
+
+async def test_final_token_is_refused_after_a_duplicate_has_taken_the_revoked_id(client):
+    token = create_tentative_token(b"handle")
+    assert await commit_id(client, b"id", token) is Verdict.GRANTED
+    client.revoke(KEY, token)
+    assert await complete_id(client, b"id") is Verdict.GRANTED
+    assert await commit_id(client, b"id", derive_final_token(b"handle")) is Verdict.COMPLETED
 
 
 async def test_claim_refuses_a_completed_id_whose_commit_still_waits_for_the_store(deployment, client):

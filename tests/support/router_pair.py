@@ -135,11 +135,11 @@ async def start_router_pair(directory, replica_count=1, *, is_directory_shared=T
 class ManualClient:
     """Performs a response's exchanges one at a time, without a retry policy."""
 
-    def __init__(self, fields, request_id="id", path="/v1/completions", model=MODEL):
+    def __init__(self, fields, request_id="id", path="/v1/completions", model=MODEL, is_id_replaceable=False):
         self.body = json.dumps({"model": model, **fields}).encode()
         self.path = path
         self.headers = {"Authorization": f"Bearer {API_KEY}", "Idempotency-Key": request_id}
-        self.response = ResumableResponse(self.body)
+        self.response = ResumableResponse(self.body, is_id_replaceable=is_id_replaceable)
         self.events = b""
         self.raw_body = b""
 
@@ -154,9 +154,9 @@ class ManualClient:
         return self.response.reply.status, json.loads(self.response.reply.body)["error"]["code"]
 
     async def run_exchange(self, router, should_leave=lambda: False):
-        """Include the further exchange with which router has a moved answer acknowledged."""
+        """Include the further exchange that presents a new receipt."""
         await self.run_single_exchange(router, should_leave)
-        if self.response.needs_acknowledgment:
+        if self.response.has_new_receipt:
             await self.run_single_exchange(router, should_leave)
 
     async def run_single_exchange(self, router, should_leave=lambda: False):

@@ -28,3 +28,5 @@ of a committed answer on a paused replica. The ledger withholds that verdict for
 
 **Tests.** `tests/client/test_moved_answers.py`. The model has the property `known_cursor`, and two variants that violate it.
 With acknowledgments, the model finds no violation in a token that survives a move, because its client never presents an old cursor. That variant now also omits the acknowledgment.
+
+[Receipts](../../decisions/receipts.md) have since replaced this fix.

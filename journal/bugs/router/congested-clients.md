@@ -38,4 +38,6 @@ My first restart also reset the timeouts, so on a slow path each new ID was lost
 The longer retention takes 2.5 times the memory, by calculation 54 to 189 MB at 12,000 tokens/s. The cap of 256 MiB is unchanged.
 
 A caller's ID can still be used up by the requests that are open when a fast path turns slow. An acknowledgment of every answer shorter than the timeout would add a request for each of them, on healthy paths too.
-Delaying their commits would delay every short answer to 2 s. Neither was built.
+Delaying their commits would delay every short answer to 2 s. Neither was built then.
+
+[Receipts](../../decisions/receipts.md) have since replaced the acknowledgments and the claim's fence, and removed these remainders.

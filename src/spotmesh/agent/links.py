@@ -14,7 +14,6 @@ from spotmesh.protocol.frames import (
     Cancel,
     CountTokens,
     Detach,
-    RequestRevocation,
     RouterMessage,
     Start,
 )
@@ -44,8 +43,6 @@ class WorkerLink(Link[RouterMessage]):
             self._session.detach_stream(message.stream_id, is_worker_lost=False)
         elif isinstance(message, Abandon):
             self._replica.answers.abandon_answer(message.handle)
-        elif isinstance(message, RequestRevocation):
-            self._replica.answers.answer_revocation_request(message, self._session.outbox)
         elif isinstance(message, CheckpointBackup):
             self._replica.keep_checkpoint_backup(message)
         elif isinstance(message, CountTokens):

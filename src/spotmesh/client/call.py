@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from spotmesh.client.response import Reply, ResumableResponse
 from spotmesh.client.routers import RouterPool
-from spotmesh.protocol.envelope import RECONNECT_TIMEOUT_S, SILENCE_TIMEOUT_S
+from spotmesh.protocol.envelope import MAX_LOST_REPLICAS, RECONNECT_TIMEOUT_S, SILENCE_TIMEOUT_S
 
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 1.0
@@ -48,7 +48,7 @@ class ResumableCall:
         self.needs_new_id = False
         """For the next exchange."""
         self._owns_id = owns_id
-        self.response = ResumableResponse(body)
+        self.response = ResumableResponse(body, is_id_replaceable=owns_id)
         self.router_url = ""
         self._routers = routers
         self._rng = rng
@@ -68,7 +68,7 @@ class ResumableCall:
         """The router that last reached the answer's replica, until it replies or fails a recheck."""
         self._was_source_silent = self._is_attach_only = False
         self._is_recheck = False
-        """The exchange goes to _source_url, which has asked for it, or whose cursor another has refused."""
+        """The exchange goes to _source_url, whose cursor another has refused."""
         self._skips_backoff = False
         self._can_fail_over: bool | None = None
         """The first exchange let its router refuse for mere slowness. None before that exchange."""
@@ -77,7 +77,9 @@ class ResumableCall:
 
     def begin_exchange(self, now: float) -> Exchange:
         tried_urls, self.needs_new_id = self._tried_urls, False
-        if self._is_recheck and self._source_url is not None:
+        if self.response.has_new_receipt:
+            factor = 1
+        elif self._is_recheck and self._source_url is not None:
             self.router_url, factor = self._source_url, 1
         else:
             self.router_url = self._routers.choose_router(now, tried_urls)
@@ -95,7 +97,6 @@ class ResumableCall:
         header, body = self.response.begin_exchange(
             is_attach_only=self._is_attach_only,
             can_fail_over=is_first and bool(self._can_fail_over),
-            may_miss_head=not (self._owns_id or self._routers.is_path_fast),
         )
         self._started_at, self._has_progress, self._read_at = now + delay_s, False, math.inf
         # If every router is slow, fixed timeouts would send each request to all of them, again and again.
@@ -106,10 +107,10 @@ class ResumableCall:
 
     def feed_data(self, data: bytes, now: float) -> bytes:
         """Call for the body of a response with the Spotmesh-Resume header. Return the caller's events."""
-        if self._read_at == math.inf:
-            self._routers.is_path_fast = now - self._started_at < self._silence_timeout_s / 2
         events, self._read_at = self.response.feed_data(data), now
-        if not self._has_progress and (events or now - self._started_at > self._silence_timeout_s):
+        has_progress = events or now - self._started_at > self._silence_timeout_s
+        # Heartbeats during a commit would otherwise renew the deadline for as long as commits time out.
+        if has_progress and not (self._has_progress or self.response.receipt):
             self._has_progress = True
             self._routers.record_success(self.router_url)
         return events
@@ -117,8 +118,8 @@ class ResumableCall:
     def end_exchange(self, now: float) -> bool:
         """Return whether another exchange follows. Pass any other response to response.set_reply() first."""
         response, reply = self.response, self.response.reply
-        if response.needs_acknowledgment:
-            self._prepare_acknowledgment()
+        if response.has_new_receipt:
+            self._prepare_commit()
             return True
         if not response.has_ended or (reply and reply.status in ROUTER_FAULT_STATUSES):
             self._routers.record_failure(self.router_url, now)
@@ -129,8 +130,6 @@ class ResumableCall:
             self._silence_count = min(self._silence_count + 1, MAX_SILENCE_DOUBLINGS)
         is_unanswered = self._read_at == math.inf and reply is None
         has_timed_out = is_unanswered and now - self._started_at > self._silence_timeout_s / 2
-        if has_timed_out or is_silent:
-            self._routers.is_path_fast = False
         if has_timed_out and self._head_timeout_count < MAX_SILENCE_DOUBLINGS:
             # The caller's retry would start with the shortest timeout, so the longer one gets a round here.
             self._head_timeout_count += 1
@@ -161,17 +160,17 @@ class ResumableCall:
         self._tried_urls.clear()
         self._deadline, self._refusal_count, self._head_timeout_count = math.inf, 0, 0
 
-    def _prepare_acknowledgment(self) -> None:
+    def _prepare_commit(self) -> None:
+        """The timeouts stay, since the path is the same. No router is better than another for a receipt."""
         self._routers.record_success(self.router_url)
-        self._record_progress()
-        self._source_url, self._was_source_silent = self.router_url, False
-        self._is_recheck = self._was_cut = True
+        self._tried_urls.clear()
+        self._deadline, self._refusal_count, self._source_url, self._is_recheck = math.inf, 0, None, False
 
     def _update_source(self, is_silent: bool) -> None:
         """A cut may be the connection's fault alone, so it does not rule out the router."""
         response, is_source = self.response, self.router_url == self._source_url
         has_responded = self._read_at < math.inf
-        is_cut = bool(response.cursor) and has_responded and not response.has_ended
+        is_cut = bool(response.cursor) and has_responded and not (response.has_ended or response.receipt)
         if response.is_redirected:
             self._source_url = None
         elif is_cut and (is_source or self._has_progress or response.has_new_cursor):
@@ -181,12 +180,14 @@ class ResumableCall:
 
     def _should_retry_reply(self, reply: Reply) -> bool:
         is_retryable = reply.headers.get("x-should-retry") != "false"
-        can_restart = self._owns_id and self._was_cut and not self.response.has_output
-        if reply.status == 409 and can_restart and not (self._is_recheck or self._is_attach_only):
-            # An exchange that was cut has taken the ID. The caller has seen neither that ID nor any output.
-            # The deadline and the longer timeouts stay, or a slow path would lose each new ID too.
-            self.response.discard_answer()
-            self.needs_new_id, self._was_cut = True, False
+        if self.response.receipt:
+            return reply.status == 429 or reply.status >= 500
+        if reply.status >= 500 and self.response.lost_replica_count >= MAX_LOST_REPLICAS:
+            return False
+        if reply.status == 409 and self._owns_id and self._was_cut:
+            # An exchange that was cut has taken the ID, which no cursor is bound to. The deadline and the
+            # longer timeouts stay, or a slow path would lose each new ID too.
+            self.needs_new_id = True
             return True
         if reply.status == 409 and is_retryable:
             # The claim of an exchange that was cut lasts until the ledger notices its router's failure.

@@ -122,7 +122,8 @@ class CallDriver:
         """Return the delay before the next request, and that request."""
         if self.call.needs_new_id:
             self._headers |= {ID_HEADER: create_request_id(), RETRY_HEADER: "1"}
-            self._response_headers = {}
+            if not self.call.response.cursor:
+                self._response_headers = {}
         self.error, self._exchange = None, self.call.begin_exchange(time.monotonic())
         exchange: Exchange = self._exchange
         self._sent_request = self._build_request(
@@ -171,7 +172,7 @@ class CallDriver:
 
     def build_cancel_request(self) -> Request | None:
         response = self.call.response
-        if not response.cursor or response.has_ended:
+        if not response.cursor or response.has_ended or response.receipt:
             return None
         return self._build_request(response.format_cancel_header(), self._request.content, CANCEL_TIMEOUT_S)
 

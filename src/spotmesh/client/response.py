@@ -4,22 +4,26 @@ import json
 from typing import NamedTuple
 
 from spotmesh.protocol.envelope import (
-    ACKNOWLEDGE_COMMENT,
-    ACKNOWLEDGE_SUFFIX,
     ATTACH_ONLY_SUFFIX,
     BLOCK_END,
     CANCEL_SUFFIX,
     CHECKPOINT_PREFIX,
+    COMMIT_REQUEST,
     CURSOR_PREFIX,
     END_COMMENT,
     ERROR_COMMENT,
     FAILOVER_SUFFIX,
     KEEP_ALIVE_COMMENT,
+    LOST_PREFIX,
+    LOST_SUFFIX,
     NEW_RESPONSE,
+    RECEIPT_PREFIX,
     REDIRECT_COMMENT,
     RENEWAL_PREFIX,
+    REPLACEABLE_SUFFIX,
     REPLY_BODY_PREFIX,
     REPLY_PREFIX,
+    RETRY_SUFFIX,
 )
 
 MAX_REDIRECTS = 2
@@ -38,7 +42,7 @@ class Reply(NamedTuple):
 class ResumableResponse:
     """The caller receives only whole records, so the cursor and the transcript describe exactly its text."""
 
-    def __init__(self, request_body: bytes) -> None:
+    def __init__(self, request_body: bytes, *, is_id_replaceable: bool = False) -> None:
         self.cursor = ""
         self.offset = 0
         """The bytes of the records since the cursor."""
@@ -48,8 +52,12 @@ class ResumableResponse:
         self.has_error_event = False
         self.reply: Reply | None = None
         """The current exchange ended with it."""
-        self.needs_acknowledgment = self.is_redirected = False
+        self.has_new_receipt = self.is_redirected = False
         """The current exchange's router asks for another exchange: with itself, or with another router."""
+        self.receipt = b""
+        """The caller has all but the answer's end, which any router returns for this."""
+        self.lost_replica_count = 0
+        self._id_suffix = REPLACEABLE_SUFFIX * is_id_replaceable
         self._redirect_count = 0
         self._request_body = request_body
         self._transcript = bytearray()
@@ -72,28 +80,27 @@ class ResumableResponse:
         return self.cursor != self._initial_position[0]
 
     def begin_exchange(
-        self, *, is_attach_only: bool = False, can_fail_over: bool = False, may_miss_head: bool = False
+        self, *, is_attach_only: bool = False, can_fail_over: bool = False
     ) -> tuple[str, bytes]:
         """Return the Spotmesh-Resume header and the body of the next request."""
         self.reply, self._initial_position = None, (self.cursor, self.offset)
-        self.needs_acknowledgment = self.is_redirected = False
+        is_retry, self.has_new_receipt, self.is_redirected = not self.has_new_receipt, False, False
         self._partial_block.clear()
         self._pending_events.clear()
+        if self.receipt:
+            return COMMIT_REQUEST + RETRY_SUFFIX * is_retry, self.receipt
+        suffix = self._id_suffix + (
+            f"{LOST_SUFFIX}{self.lost_replica_count}" if self.lost_replica_count else ""
+        )
         if not self.cursor:
-            suffix = FAILOVER_SUFFIX * can_fail_over + ACKNOWLEDGE_SUFFIX * may_miss_head
-            return NEW_RESPONSE + suffix, self._request_body
+            return NEW_RESPONSE + FAILOVER_SUFFIX * can_fail_over + suffix, self._request_body
         self._attach_number += 1
         header = f"{self.cursor}.{self.offset}.{self._attach_number}.{len(self._transcript)}"
-        return header + ATTACH_ONLY_SUFFIX * is_attach_only, self._request_body + self._transcript
-
-    def discard_answer(self) -> None:
-        """Call only without has_output. The next exchange starts a new response."""
-        self.cursor, self.offset = "", 0
-        self._transcript.clear()
+        return header + ATTACH_ONLY_SUFFIX * is_attach_only + suffix, self._request_body + self._transcript
 
     def format_cancel_header(self) -> str:
         """Send it with the original body."""
-        return self.cursor + CANCEL_SUFFIX
+        return self.cursor + CANCEL_SUFFIX + self._id_suffix
 
     def set_reply(self, reply: Reply) -> None:
         """An exchange that ends with a reply had no record, and its cursors name no answer."""
@@ -126,8 +133,11 @@ class ResumableResponse:
             self.cursor, self.offset = block[len(CURSOR_PREFIX) :].decode(), 0
         elif block.startswith(RENEWAL_PREFIX):
             self.cursor = block[len(RENEWAL_PREFIX) :].decode()
-        elif block == ACKNOWLEDGE_COMMENT:
-            self.needs_acknowledgment = True
+        elif block.startswith(RECEIPT_PREFIX):
+            self.receipt, self.has_new_receipt = block[len(RECEIPT_PREFIX) :], True
+            return self._take_events()
+        elif block.startswith(LOST_PREFIX):
+            self.lost_replica_count = int(block[len(LOST_PREFIX) :])
         elif block == REDIRECT_COMMENT and self._redirect_count < MAX_REDIRECTS:
             self.is_redirected, self._redirect_count = True, self._redirect_count + 1
         elif block in (END_COMMENT, ERROR_COMMENT, REDIRECT_COMMENT):

@@ -12,8 +12,6 @@ class RouterPool:
     def __init__(self, urls: Sequence[str]) -> None:
         """urls are in order of preference."""
         self._failed_at = dict.fromkeys(urls, -math.inf)
-        self.is_path_fast = False
-        """A response has begun well within the silence timeout, and no exchange has timed out since."""
 
     def __len__(self) -> int:
         return len(self._failed_at)

@@ -105,21 +105,16 @@ class LedgerClient:
         return token
 
     def commit(
-        self,
-        key: RequestKey,
-        token: int,
-        on_verdict: VerdictCallback,
-        request_revocation: Callable[[], None] | None = None,
+        self, key: RequestKey, token: int, on_verdict: VerdictCallback, is_final: bool = False
     ) -> None:
         """Ask for the right to send the completion marker, which only GRANTED confers.
 
         on_verdict is called exactly once, unless release() comes first. It gets UNAVAILABLE after 8 s, or 8 s
         after all servers were lost.
         A grant is confirmed when on_verdict returns, unless that has called defer_confirmation() or revoke().
-        If another worker may commit the same token, pass request_revocation. It is called wherever this
-        client would revoke the attempt, and may call revoke() once no worker can send the marker.
+        is_final: other workers may commit the same token, so this client never revokes it.
         """
-        self._get_shard(key).commit(key.encoded, token, on_verdict, request_revocation)
+        self._get_shard(key).commit(key.encoded, token, on_verdict, is_final)
 
     def defer_confirmation(self, key: RequestKey, token: int) -> None:
         """Call from a grant's callback. Duplicates get UNCONFIRMED until confirm() or revoke()."""

@@ -41,8 +41,8 @@ class ShardClient(ServerSelection):
         self._commit_verdicts = VerdictQueue()
         self.revocations: dict[int, bytes] = {}
         """Commits without a callback or a deadline. They are sent to each selected server until answered."""
-        self._revocation_callbacks: dict[int, Callable[[], None]] = {}
-        """For the commits that another worker may deliver, which this one must not revoke by itself."""
+        self._final_tokens: set[int] = set()
+        """Of the open commits that another worker may deliver, which are never revoked."""
         self.confirmations: list[int] = []
         """Oldest first. They are sent to each selected server until one has stored them."""
         self._confirmation_count = 0
@@ -56,16 +56,10 @@ class ShardClient(ServerSelection):
         self._claim_callbacks[token] = on_verdict
         self._flush_throttle.schedule()
 
-    def commit(
-        self,
-        key: bytes,
-        token: int,
-        on_verdict: VerdictCallback,
-        request_revocation: Callable[[], None] | None = None,
-    ) -> None:
+    def commit(self, key: bytes, token: int, on_verdict: VerdictCallback, is_final: bool = False) -> None:
         self._claim_callbacks.pop(token, None)
-        if request_revocation:
-            self._revocation_callbacks[token] = request_revocation
+        if is_final:
+            self._final_tokens.add(token)
         self._commits[token] = (key, on_verdict, self._tick_count)
         self._unsent.commits[token] = key
         self._flush_throttle.schedule()
@@ -76,7 +70,7 @@ class ShardClient(ServerSelection):
         claim, commit = self._claims.pop(token, None), self._commits.pop(token, None)
         if is_granted or (commit and token not in self._unsent.commits):
             self._abandon_commit(key, token)
-        self._revocation_callbacks.pop(token, None)
+        self._final_tokens.discard(token)
         if claim or commit:
             self._withdraw_attempt(token)
 
@@ -150,7 +144,8 @@ class ShardClient(ServerSelection):
         for token, (key, callback, _) in list(self._commits.items()):
             if (owner := get_owner(key)) is not self:
                 del self._commits[token]
-                owner.commit(key, token, callback, self._revocation_callbacks.pop(token, None))
+                owner.commit(key, token, callback, token in self._final_tokens)
+                self._final_tokens.discard(token)
                 self._withdraw_attempt(token)
         for successor in successors:
             # Neither kind shows its ID, and a shard ignores those of other shards' IDs.
@@ -168,15 +163,15 @@ class ShardClient(ServerSelection):
         self._flush_throttle.schedule()
 
     def _deliver_grant(self, token: int, on_verdict: VerdictCallback, verdict: Verdict) -> None:
-        self._revocation_callbacks.pop(token, None)
+        self._final_tokens.discard(token)
         self._delivering_token = token
         on_verdict(verdict)
         if self._delivering_token == token:
             self.confirm(token)
 
     def _abandon_commit(self, key: bytes, token: int) -> None:
-        if request_revocation := self._revocation_callbacks.pop(token, None):
-            request_revocation()
+        if token in self._final_tokens:
+            self._final_tokens.remove(token)
         else:
             self.revoke(key, token)
 

@@ -23,6 +23,7 @@ from spotmesh.protocol.ledger import (
     MAX_ID_LEAD_MS,
     REVOCATION_BIT,
     Verdict,
+    derive_successor_token,
 )
 
 CONFIRMATION_TIMEOUT_MS = 2000
@@ -58,7 +59,8 @@ def judge_records(
     verdicts[is_disputed] = Verdict.DISPUTED
     if len(rows := np.flatnonzero(tokens)):
         is_revoked = _find_revocations(log, records[rows], tokens[rows], pending_commits)
-        rows = rows[~is_revoked]
+        successors = np.array(list(map(derive_successor_token, tokens[rows].tolist())), np.uint64)
+        rows = rows[~is_revoked & (successors != records[rows, TOKEN])]
         verdicts[rows] = _judge_duplicates(log, tokens[rows], confirmations)
     verdicts[tokens == records[:, TOKEN]] = Verdict.GRANTED
     if log.head.shard_count != 1:

@@ -66,8 +66,6 @@ class Start(Message, tag=0):
     """Set if the client asked for the resume. It supplied this many bytes of transcript."""
     first_prompt_details: bytes | None = None
     """From an earlier replica's PromptDetails, or empty. None if the worker does not decode that message."""
-    needs_acknowledgment: bool = False
-    """The worker will not commit this stream's Finish. Only the Finish that follows an Attach counts."""
     traceparent: str = ""
 
 
@@ -137,7 +135,7 @@ class Fragment(Message, tag=8):
 
 
 class Attach(Message, tag=9):
-    """Take over a retained answer. This and the next three messages need Status.retains_answers."""
+    """Take over a retained answer. This and the next two messages need Status.retains_answers."""
 
     stream_id: int
     handle: bytes
@@ -161,13 +159,6 @@ class Abandon(Message, tag=11):
     handle: bytes
 
 
-class RequestRevocation(Message, tag=12):
-    """Ask for RevocationConsent. The agent refuses by not replying."""
-
-    handle: bytes
-    attach_number: int
-
-
 class Attached(Message, tag=13):
     """The reply to Attach. After output, the client has exactly what transcript describes."""
 
@@ -175,14 +166,6 @@ class Attached(Message, tag=13):
     output: bytes
     transcript: bytes
     client_transcript_size: int | None
-
-
-class RevocationConsent(Message, tag=14):
-    """Only the asking worker has received the answer's Finish, and no other ever will."""
-
-    stream_id: int
-    """Always 0, which no stream has."""
-    handle: bytes
 
 
 class PromptDetails(Message, tag=15):
@@ -200,28 +183,9 @@ class CountTokens(Message, tag=16):
 
 
 RouterMessage = (
-    Start
-    | Cancel
-    | SetFlushInterval
-    | Warm
-    | Attach
-    | Detach
-    | Abandon
-    | RequestRevocation
-    | CheckpointBackup
-    | CountTokens
+    Start | Cancel | SetFlushInterval | Warm | Attach | Detach | Abandon | CheckpointBackup | CountTokens
 )
-StreamMessage = (
-    MarkNonResumable
-    | Stall
-    | Finish
-    | Response
-    | Cut
-    | Fragment
-    | Attached
-    | RevocationConsent
-    | PromptDetails
-)
+StreamMessage = MarkNonResumable | Stall | Finish | Response | Cut | Fragment | Attached | PromptDetails
 
 
 class AgentFrame(Message):

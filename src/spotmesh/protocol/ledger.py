@@ -7,6 +7,10 @@ ID. It is committed like an ID, under a key and token that derive from the attem
 
 A *confirmation* states that a granted attempt's marker has left the router.
 
+An answer whose marker several workers can send has *tentative* tokens and one *final* token. A tentative
+token is one attempt's, and can be revoked. The final token replaces any of them in the log, and is never
+revoked, so it is granted to every worker that commits it.
+
 Decoders ignore trailing fields, so a new field with a default keeps PROTOCOL_VERSION. An upgrade relies on
 that: routers of two releases share one ledger.
 """
@@ -14,6 +18,7 @@ that: routers of two releases share one ledger.
 import enum
 import hashlib
 import re
+import secrets
 from typing import Annotated
 
 import msgspec
@@ -31,6 +36,8 @@ CLOUD_TIME_PATH = "/cloud-time"
 CLOUD_TIME_TIMEOUT_S = 2.0
 REVOCATION_BIT = 1 << 62
 """Set in the tokens of revocations. Those of attempts start below it."""
+_ATTEMPT_BITS = 22
+"""The low bits of a tentative token, which tell an answer's attempts apart. The other 40 name the answer."""
 
 _UUID7 = re.compile(
     rb'"?(?:urn:uuid:|\{)?([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}\}?"?',
@@ -116,8 +123,22 @@ def make_request_key(api_key: bytes, request_id: bytes) -> RequestKey:
     return RequestKey(digest.digest() + time_ms.to_bytes(8, "little"))
 
 
-def derive_token(secret: bytes) -> int:
-    """Return the token of the attempt that secret identifies, so that several workers can commit it."""
+def create_tentative_token(answer_secret: bytes) -> int:
+    return (
+        _derive_token(answer_secret) >> _ATTEMPT_BITS << _ATTEMPT_BITS | secrets.randbits(_ATTEMPT_BITS) or 1
+    )
+
+
+def derive_final_token(answer_secret: bytes) -> int:
+    return derive_successor_token(_derive_token(answer_secret))
+
+
+def derive_successor_token(token: int) -> int:
+    """Return the final token that may replace token. No attempt has it unless token is a tentative one."""
+    return _derive_token((token >> _ATTEMPT_BITS).to_bytes(8, "little"))
+
+
+def _derive_token(secret: bytes) -> int:
     digest = hashlib.blake2b(secret, digest_size=8, person=b"token").digest()
     return 1 + int.from_bytes(digest, "little") % (REVOCATION_BIT - 1)
 

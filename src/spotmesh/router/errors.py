@@ -41,12 +41,6 @@ STREAM_LOST = ApiError(
 REPLICA_UNREACHABLE = ApiError(410, "replica_unreachable", "This router cannot reach the cursor's replica.")
 """Only for an attach-only reconnect, which the client repeats elsewhere."""
 REPLICA_SILENT = ApiError(409, "request_in_progress", "The replica that has this answer is silent. Retry.")
-COMMITTED_REPLICA_UNREACHABLE = ApiError(
-    409,
-    "request_unconfirmed",
-    "This ID is committed, and the replica that may retain its answer has not replied. Retry. "
-    "If this persists, only a new ID can complete.",
-)
 CURSOR_EXPIRED = ApiError(410, "invalid_cursor", "The cursor's answer has expired, or was cancelled.")
 ROUTER_FAULTS = (ROUTER_STOPPED, CLIENT_TOO_SLOW)
 """A client that can reconnect gets none of these, since another exchange may deliver its answer."""

@@ -1,4 +1,4 @@
-"""How long and how much an agent retains, and when it consents to a revocation, in simulated time."""
+"""How long and how much an agent retains, in simulated time."""
 
 import json
 
@@ -16,8 +16,6 @@ from spotmesh.protocol.frames import (
     Attached,
     Cut,
     Finish,
-    RequestRevocation,
-    RevocationConsent,
     Start,
 )
 from spotmesh.protocol.load import Workload
@@ -31,7 +29,7 @@ class Worker:
         self.plane, self.frames = plane, []
         self.session = WorkerSession(plane.replicas[0], self.frames.append)
 
-    def start_answer(self, handle, token_count, needs_acknowledgment=False, **fields):
+    def start_answer(self, handle, token_count, **fields):
         body = {
             "model": "m",
             "messages": [{"role": "user", "content": "a"}],
@@ -42,7 +40,7 @@ class Worker:
         start = Start(
             stream_id, "id", "chat", json.dumps(body | fields).encode(), Workload(1, "committed"), "c", 0
         )
-        start.handle, start.needs_acknowledgment = handle, needs_acknowledgment
+        start.handle = handle
         self.session.start_stream(start)
 
     def attach_answer(self, handle, attach_number=1, offset=0, is_recent=False):
@@ -50,13 +48,6 @@ class Worker:
         self.session.attach_stream(Attach(100 + attach_number, handle, offset, attach_number, is_recent))
         self.plane.loop.run_for(0.01)
         return self.list_messages()[0]
-
-    def request_consent(self, handle, attach_number):
-        self.plane.replicas[0].answers.answer_revocation_request(
-            RequestRevocation(handle, attach_number), self.session.outbox
-        )
-        self.plane.loop.run_for(0.01)
-        return RevocationConsent(0, handle) in self.list_messages()
 
     def list_messages(self):
         return [message for frame in self.frames for message in frame.messages]
@@ -151,27 +142,12 @@ def test_memory_cap_evicts_finished_answers_before_running_ones(plane):
     assert worker.list_messages()[-1].completion_tokens == 2000
 
 
-def test_consent_goes_only_to_the_last_holder_of_the_finish(plane):
-    worker, other_worker = Worker(plane), Worker(plane)
-    for handle in (b"sole", b"shared", b"moved"):
-        worker.start_answer(handle, 50)
-    assert not worker.request_consent(b"sole", 0)
-    other_worker.attach_answer(b"moved")
+def test_cancelled_answer_is_discarded_although_it_has_finished(plane):
+    worker, answers = Worker(plane), plane.replicas[0].answers
+    worker.start_answer(b"a", 5)
     plane.loop.run_for(1)
-    other_worker.attach_answer(b"shared")
-    assert not (other_worker.request_consent(b"shared", 1) or other_worker.request_consent(b"shared", 1))
-    assert worker.request_consent(b"shared", 0)
-    assert not worker.request_consent(b"moved", 0) and other_worker.request_consent(b"moved", 1)
-    assert worker.request_consent(b"sole", 0)
-    assert other_worker.attach_answer(b"sole").cause == "not_retained"
-
-
-def test_worker_that_awaits_an_acknowledgment_does_not_count_as_a_holder_of_the_finish(plane):
-    worker, other_worker = Worker(plane), Worker(plane)
-    worker.start_answer(b"a", 5, needs_acknowledgment=True)
-    plane.loop.run_for(1)
-    other_worker.attach_answer(b"a")
-    assert other_worker.request_consent(b"a", 1)
+    answers.abandon_answer(b"a")
+    assert (worker.attach_answer(b"a", is_recent=True).cause, len(answers), answers.size) == ("expired", 0, 0)
 
 
 def test_hidden_reasoning_reaches_no_client_through_the_transcript(plane):

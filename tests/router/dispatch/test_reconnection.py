@@ -15,7 +15,6 @@ import pytest
 from spotmesh.agent.session import WorkerSession
 from spotmesh.protocol.ledger import Verdict
 from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S
-from spotmesh.router.streams.resumable import MAX_COMMIT_RECONNECTS
 from spotmesh.router.streams.stream import State
 from spotmesh.sim.tokens import count_prompt_tokens
 from tests.support.data_plane import MODEL, OTHER_API_KEY, format_request, get_expected_text, wait_until
@@ -44,7 +43,9 @@ async def kill_router(router, exchange):
 def kill_after_grant(router):
     """The ledger stores the commit, and the marker never leaves."""
     commit = router.dispatcher.ledger.commit
-    router.dispatcher.ledger.commit = lambda key, token, _, __: commit(key, token, lambda _: router.kill())
+    router.dispatcher.ledger.commit = lambda key, token, _, is_final: commit(
+        key, token, lambda _: router.kill(), is_final
+    )
 
 
 async def get_retry_status(pair):
@@ -175,6 +176,7 @@ async def test_continuation_of_a_committed_id_gets_409_and_revokes_nothing(tmp_p
         kill_after_grant(pair.first)
         client = ManualClient(FIELDS)
         await client.run_exchange(pair.first)
+        client.response.receipt = b""
         next(each for each in pair.plane.replicas if len(each.replica.answers)).kill()
         await client.run_exchange(pair.second)
         assert client.response.reply.status == 409
@@ -250,50 +252,6 @@ async def test_cancel_stops_the_generation_through_another_router(tmp_path):
         assert stale.get_error() == (410, "invalid_cursor")
 
 
-def time_out_commits(router):
-    """The ledger stores each commit, and the worker does not learn of it."""
-    ledger = router.dispatcher.ledger
-    commit = ledger.commit
-
-    def commit_without_reply(key, token, on_verdict, request_revocation):
-        def report_timeout(_):
-            ledger.defer_confirmation(key, token)
-            request_revocation()
-            on_verdict(Verdict.UNAVAILABLE)
-
-        commit(key, token, report_timeout)
-
-    ledger.commit = commit_without_reply
-
-
-@pytest.mark.parametrize("reconnects", [False, True])
-async def test_commit_timeout_frees_the_id_unless_another_router_completes_it(tmp_path, reconnects):
-    async with start_router_pair(tmp_path) as pair:
-        time_out_commits(pair.first)
-        replies, answers = [], pair.plane.replicas[0].replica.answers
-        answer_request = answers.answer_revocation_request
-        answers.answer_revocation_request = lambda *arguments: replies.append(answer_request(*arguments))
-        await (client := ManualClient(FIELDS | {"max_tokens": 5})).run_exchange(pair.first)
-        assert not client.response.has_ended
-        if reconnects:
-            await client.run_exchange(pair.second)
-            assert client.response.is_complete
-        await wait_until(lambda: replies)
-        await wait_until(lambda: reconnects or not pair.first.dispatcher.reconnector._revocation_keys)
-        await wait_until(lambda: not pair.first.dispatcher.ledger.has_pending_revocations)
-        assert (len(answers), await get_retry_status(pair)) == ((1, 409) if reconnects else (0, 200))
-
-
-async def test_repeated_commit_timeouts_end_with_an_error(tmp_path):
-    async with start_router_pair(tmp_path) as pair:
-        time_out_commits(pair.first)
-        client = ManualClient(FIELDS | {"max_tokens": 5})
-        for _ in range(1 + MAX_COMMIT_RECONNECTS):
-            assert not client.response.has_ended
-            await client.run_exchange(pair.first)
-        assert client.get_error() == (504, "commit_timeout")
-
-
 async def test_overloaded_router_still_serves_a_reconnect(tmp_path):
     async with start_router_pair(tmp_path) as pair:
         client = ManualClient(FIELDS)
@@ -348,8 +306,10 @@ async def test_silent_stream_gets_heartbeats_in_every_state(tmp_path, state):
         generation.expect_silence()
         if state is State.COMMITTING:
             generation.finish()
+            await wait_until(lambda: client.response.receipt)
+        heartbeat_count = client.raw_body.count(b"\n:\n\n")
+        await wait_until(lambda: client.raw_body.count(b"\n:\n\n") >= 2 + heartbeat_count)
         (stream,) = pair.first.dispatcher.streams
-        await wait_until(lambda: client.raw_body.count(b"\n:\n\n") >= 2)
         assert stream.state is state
         await kill_router(pair.first, exchange)
         await wait_until(lambda: not pair.first.dispatcher.streams)
@@ -403,28 +363,6 @@ async def test_draining_replica_reports_a_stream_until_it_retains_no_answer(tmp_
         assert handle.agent._build_report().stream_count == 1
         handle.replica.answers._evict_finished_answers(math.inf)
         assert handle.agent._build_report().stream_count == 0
-
-
-async def test_id_of_a_client_that_leaves_during_the_commit_is_freed_after_the_grace_period(tmp_path):
-    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
-        ledger, verdicts = pair.first.dispatcher.ledger, []
-        (shard,) = ledger._shards
-        client, exchange, generation = await begin_answer(pair, engine)
-        handle_verdicts, shard.handle_verdicts = (
-            shard.handle_verdicts,
-            lambda _, message: verdicts.append(message),
-        )
-        generation.finish()
-        await wait_until(lambda: any(message.is_commit and message.tokens for message in verdicts))
-        exchange.cancel()
-        await wait_until(lambda: not pair.first.dispatcher.streams)
-        shard.handle_verdicts = handle_verdicts
-        answers = pair.plane.replicas[0].replica.answers
-        assert len(answers) == 1 and not client.response.has_ended
-        await wait_until(lambda: not (len(answers) or pair.first.dispatcher.reconnector._revocation_keys))
-        await wait_until(lambda: not ledger.has_pending_revocations)
-        engine._script = lambda generation: generation.finish()
-        assert await get_retry_status(pair) == 200
 
 
 @pytest.mark.parametrize("is_streaming", [True, False])

@@ -2,22 +2,31 @@
 
 import pytest
 
-from tests.router.streams.reconnect_model import VARIANTS, Bounds, explore_all_states, explore_random_runs
+from tests.router.streams.reconnect_model import (
+    MODES,
+    VARIANTS,
+    Bounds,
+    explore_all_states,
+    explore_random_runs,
+)
 
-QUICK_BOUNDS = (Bounds(1, 1, 0, 1), Bounds(1, 1, 1, 0))
+QUICK_BOUNDS = [
+    Bounds(*counts, **options) for counts in ((1, 1, 0, 1), (1, 1, 1, 0)) for options in MODES[:2]
+]
 
 
 @pytest.mark.parametrize("bounds", QUICK_BOUNDS, ids=str)
 def test_design_has_no_violation_in_any_state(bounds):
     violation, trace, state_count = explore_all_states(bounds, "design")
-    assert (violation, trace) == ("", []) and state_count > 10_000
+    assert (violation, trace) == ("", []) and state_count > 5000
 
 
-def test_design_has_no_violation_in_longer_random_runs():
-    assert explore_random_runs(Bounds(3, 4, 2, 2), "design", 1000)[:2] == ("", [])
+@pytest.mark.parametrize("options", MODES, ids=str)
+def test_design_has_no_violation_in_longer_random_runs(options):
+    assert explore_random_runs(Bounds(3, 4, 2, 2, **options), "design", 400)[:2] == ("", [])
 
 
 @pytest.mark.parametrize("variant", [name for name, violation in VARIANTS.items() if violation])
 def test_broken_variant_is_caught(variant):
-    violation = explore_random_runs(Bounds(2, 3, 1, 1), variant, 500)[0]
-    assert (violation or explore_all_states(QUICK_BOUNDS[0], variant)[0]) == VARIANTS[variant]
+    violations = (explore_random_runs(Bounds(2, 3, 1, 1, **each), variant, 500)[0] for each in MODES)
+    assert next(filter(None, violations), None) == VARIANTS[variant]

@@ -7,7 +7,7 @@ import pytest
 
 from spotmesh.router.http.request_reader import HttpRequest
 from spotmesh.router.streams.stream import Stream
-from tests.router.dispatch.test_reconnection import time_out_commits
+from tests.router.dispatch.test_receipts import time_out_commits
 from tests.support.data_plane import format_request, wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
 from tests.support.scripted_engine import ScriptedEngine

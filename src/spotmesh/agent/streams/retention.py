@@ -17,8 +17,6 @@ from spotmesh.protocol.frames import (
     RETENTION_S,
     Attach,
     Cut,
-    RequestRevocation,
-    RevocationConsent,
     Start,
 )
 
@@ -40,8 +38,8 @@ class _Answer:
     outbox: Outbox
     stream_id: int
     attach_number: int = 0
-    finish_holders: tuple[int, ...] = ()
-    """The attach numbers of the workers that may have received its Finish, and may still send the marker."""
+    is_delivered: bool = False
+    """A worker may have received its Finish."""
     is_replayable: bool = True
     busy_deadline: float = math.inf
     """It applies while the replica is busy."""
@@ -113,7 +111,7 @@ class AnswerStore:
             previous_outbox.add_message(Cut(previous_id, "superseded"), is_urgent=True)
             answer.attach_number = attach.attach_number
             if answer.generation is None:
-                answer.finish_holders += (attach.attach_number,)
+                answer.is_delivered = True
             else:
                 answer.busy_deadline = answer.deadline = math.inf
             table.outbox.send_messages(answer.recorder.build_replay(attach.stream_id, attach.offset))
@@ -129,20 +127,11 @@ class AnswerStore:
         return True
 
     def abandon_answer(self, handle: bytes) -> None:
-        """A finished answer stays, since its worker may need consent to a revocation."""
         if answer := self._running.get(handle):
             self._stop_generation(answer)
+        elif answer := self._finished.pop(handle, None):
+            self.size -= answer.charged_size
         self._endings.record_ending(handle, self._get_time(), "expired")
-
-    def answer_revocation_request(self, request: RequestRevocation, outbox: Outbox) -> None:
-        """A worker that asks will never send the completion marker. The last holder to ask gets consent."""
-        answer = self._finished.get(request.handle)
-        if answer is None or request.attach_number not in answer.finish_holders:
-            return
-        answer.finish_holders = tuple(item for item in answer.finish_holders if item != request.attach_number)
-        if not answer.finish_holders:
-            self._discard_undelivered(request.handle, self._finished.pop(request.handle))
-            outbox.add_message(RevocationConsent(0, request.handle), is_urgent=True)
 
     def _stop_generation(self, answer: _Answer) -> None:
         if answer.generation is not None:
@@ -166,9 +155,7 @@ class AnswerStore:
         if answer.recorder.finish is None or not answer.is_replayable:
             self._discard_undelivered(generation.request.handle, answer)
             return
-        may_commit = answer.attach_number > 0 or not generation.request.needs_acknowledgment
-        if may_commit and answer.outbox is not self._outbox:
-            answer.finish_holders = (answer.attach_number,)
+        answer.is_delivered = answer.outbox is not self._outbox
         self.finished_at = self._get_time()
         answer.deadline = self.finished_at + RETENTION_S
         self._finished[generation.request.handle] = answer
@@ -184,7 +171,7 @@ class AnswerStore:
         finished = self._finished
         while finished and next(iter(finished.values())).deadline <= now:
             handle, answer = finished.popitem(last=False)
-            if answer.finish_holders:
+            if answer.is_delivered:
                 self.size -= answer.charged_size
             else:
                 self._discard_undelivered(handle, answer)

@@ -19,7 +19,13 @@ from spotmesh.router import errors
 from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S
 from spotmesh.router.auth.api_keys import describe_key
 from spotmesh.router.dispatch.dispatcher import Dispatcher
-from spotmesh.router.dispatch.resume_api import ResumeApi, can_fail_over, has_cursor, is_resumable
+from spotmesh.router.dispatch.resume_api import (
+    ResumeApi,
+    can_fail_over,
+    has_cursor,
+    has_receipt,
+    is_resumable,
+)
 from spotmesh.router.dispatch.token_counts import TokenCount
 from spotmesh.router.http import routes
 from spotmesh.router.http.connection import HttpConnection
@@ -60,7 +66,9 @@ class Api:
         self._withhold = config.engine.withhold
         self._started_at = int(time.time())
         self._dispatcher = dispatcher
-        self._resume_api = ResumeApi(dispatcher, codec, self._parse_request)
+        self._resume_api = ResumeApi(
+            dispatcher, codec, self._parse_request, lambda: self.limits.max_body_bytes
+        )
         self._admission = dispatcher.admission
         self._counters = dispatcher.counters
         self._serial_numbers = itertools.count(secrets.randbits(92) + (1 << 92))
@@ -162,6 +170,9 @@ class Api:
                     self._count_tokens(connection, request)
                 elif not has_cursor(request):
                     self._admit_request(connection, request, key, serial_number)
+                elif has_receipt(request):
+                    if refusal := self._resume_api.commit_receipt(connection, request, key):
+                        self._reject_request(connection, request, refusal)
                 else:
                     # Thousands arrive together when a router dies, and new requests have the nearer deadline.
                     copy = msgspec.structs.replace(request, headers=dict(headers))

@@ -57,7 +57,7 @@ class Dispatcher:
             config, self.admission, self.balancer, self.overflow, self.counters, self.links, self._batches
         )
         self.evacuator = Evacuator(config, self.balancer, self.resumer, self.links, self._batches)
-        self.reconnector = Reconnector(ledger, self.resumer, self.links)
+        self.reconnector = Reconnector(self.resumer, self.links)
         self._heartbeats = Heartbeats(self.reconnector.streams, self.links)
         self.streams: set[Stream] = set()
         self.flex_stream_count = 0
@@ -141,9 +141,6 @@ class Dispatcher:
 
     def handle_stall(self, stream: Stream, link: ReplicaLink, duration_s: float) -> None:
         self.evacuator.handle_stall(stream, link, duration_s)
-
-    def handle_consent(self, handle: bytes) -> None:
-        self.reconnector.handle_consent(handle)
 
     def check_pause(self) -> None:
         """Close all links if this process was paused for so long that the agents have closed them.

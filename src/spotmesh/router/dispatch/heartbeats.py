@@ -8,7 +8,7 @@ import time
 
 from spotmesh.protocol.envelope import HEARTBEAT_INTERVAL_S
 from spotmesh.router.replicas.link import ReplicaLink
-from spotmesh.router.streams.resumable import ResumableStream
+from spotmesh.router.streams.envelope_stream import EnvelopeStream
 
 RENEWAL_CHECK_INTERVAL_S = 5.0
 
@@ -16,10 +16,10 @@ RENEWAL_CHECK_INTERVAL_S = 5.0
 class Heartbeats:
     """Silence is read from the transcripts' sizes, so that the token path does nothing for it."""
 
-    def __init__(self, streams: set[ResumableStream], links: set[ReplicaLink]) -> None:
+    def __init__(self, streams: set[EnvelopeStream], links: set[ReplicaLink]) -> None:
         self._streams = streams
         self._links = links
-        self._sizes: dict[ResumableStream, int] = {}
+        self._sizes: dict[EnvelopeStream, int] = {}
         """At the previous check, without the streams that it gave a heartbeat."""
         self._checked_at = self._renewal_at = 0.0
 
@@ -46,7 +46,7 @@ class Heartbeats:
         self._sizes = sizes = {stream: len(stream.transcript) * stream.has_head for stream in self._streams}
         self._send_to_streams([stream for stream, size in sizes.items() if size == get_previous_size(stream)])
 
-    def _send_to_streams(self, streams: list[ResumableStream]) -> None:
+    def _send_to_streams(self, streams: list[EnvelopeStream]) -> None:
         for stream in streams:
             self._sizes.pop(stream, None)
             stream.send_heartbeat()

@@ -1,24 +1,20 @@
 """Serves the clients that come with a cursor."""
 
-import asyncio
 import math
 import time
 from collections.abc import Callable
 from functools import partial
 
-from spotmesh.ledger.client import LedgerClient
-from spotmesh.protocol.frames import RECONNECT_GRACE_S, Abandon, RequestRevocation
-from spotmesh.protocol.ledger import RequestKey, derive_token
+from spotmesh.protocol.frames import Abandon
 from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router import errors
 from spotmesh.router.dispatch.resumption import Resumer
 from spotmesh.router.replicas.health import SILENCE_TIMEOUT_S
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.streams.cursor import Reconnect
+from spotmesh.router.streams.envelope_stream import EnvelopeStream
 from spotmesh.router.streams.resumable import ResumableStream
 from spotmesh.router.streams.stream import State, Stream
-
-CONSENT_TIMEOUT_S = 30.0
 
 LinkCallback = Callable[[ReplicaLink | None], None]
 
@@ -26,24 +22,22 @@ LinkCallback = Callable[[ReplicaLink | None], None]
 class Reconnector:
     """Implements ResumeRegistry."""
 
-    def __init__(self, ledger: LedgerClient, resumer: Resumer, links: set[ReplicaLink]) -> None:
-        self.streams: set[ResumableStream] = set()
-        self.streams_by_handle: dict[bytes, ResumableStream] = {}
+    def __init__(self, resumer: Resumer, links: set[ReplicaLink]) -> None:
+        self.streams: set[EnvelopeStream] = set()
+        self.streams_by_handle: dict[bytes, EnvelopeStream] = {}
         """The ledger's client tracks commits by token, so a worker may have only one stream per handle."""
         self.dial_replica: Callable[[ReplicaEntry], float] = lambda replica: -math.inf
         """Returns the time until which the link is worth waiting for."""
-        self._ledger = ledger
         self._resumer = resumer
         self._links = links
         self._dials: dict[str, tuple[float, list[LinkCallback]]] = {}
         """By slot ID: the deadline, and the callers that wait."""
-        self._revocation_keys: dict[bytes, RequestKey] = {}
 
     def supersede_stream(self, reconnect: Reconnect) -> None:
         """End this worker's earlier exchange with the same cursor. Raise ApiError if it has a later one."""
         if (previous := self.streams_by_handle.get(reconnect.cursor.handle)) is None:
             return
-        if previous.reconnect and previous.reconnect.attach_number >= reconnect.attach_number:
+        if previous.reconnect_count >= reconnect.attach_number:
             raise errors.create_superseded_error()
         previous.cut_exchange()
 
@@ -54,28 +48,17 @@ class Reconnector:
         cursor = reconnect.cursor
         if stream := self.streams_by_handle.get(cursor.handle):
             stream.cut_exchange()
-        self._send_message(cursor.replica, Abandon(cursor.handle))
-
-    def request_revocation(self, replica: ReplicaEntry, request: RequestRevocation, key: RequestKey) -> None:
-        """Consent discards the answer, so the client first has time to reconnect."""
-        loop = asyncio.get_running_loop()
-        self._revocation_keys[request.handle] = key
-        loop.call_later(RECONNECT_GRACE_S, self._send_message, replica, request)
-        loop.call_later(CONSENT_TIMEOUT_S, self._revocation_keys.pop, request.handle, None)
+        self._request_link(cursor.replica, lambda link: link.send(Abandon(cursor.handle)) if link else None)
 
     def get_link(self, replica: ReplicaEntry) -> ReplicaLink | None:
         return next((link for link in self._links if link.entry.slot_id == replica.slot_id), None)
-
-    def handle_consent(self, handle: bytes) -> None:
-        if key := self._revocation_keys.pop(handle, None):
-            self._ledger.revoke(key, derive_token(handle))
 
     def handle_dial_result(self, slot_id: str, link: ReplicaLink | None) -> None:
         for callback in self._dials.pop(slot_id, (0.0, []))[1]:
             callback(link)
 
     def discard_stream(self, stream: Stream) -> None:
-        if isinstance(stream, ResumableStream):
+        if isinstance(stream, EnvelopeStream):
             self.streams.discard(stream)
 
     def run_tick(self, now: float) -> None:
@@ -90,9 +73,6 @@ class Reconnector:
                 self._resumer.continue_from_client(stream)
             else:
                 link.attach_stream(stream)
-
-    def _send_message(self, replica: ReplicaEntry, message: Abandon | RequestRevocation) -> None:
-        self._request_link(replica, lambda link: link.send(message) if link else None)
 
     def _request_link(self, replica: ReplicaEntry, callback: LinkCallback) -> None:
         """Call back with the replica's link, or with None if it cannot be reached."""

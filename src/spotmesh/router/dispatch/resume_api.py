@@ -1,26 +1,38 @@
 """The requests that have the Spotmesh-Resume header (docs/reference/resume-protocol.md)."""
 
+import re
 import time
 from collections.abc import Callable
+from typing import cast
 
-from spotmesh.protocol.envelope import ACKNOWLEDGE_SUFFIX, FAILOVER_SUFFIX, NEW_RESPONSE, RESUME_HEADER
+from spotmesh.protocol import envelope
+from spotmesh.protocol.frames import Endpoint
 from spotmesh.protocol.ledger import RequestKey
 from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors
 from spotmesh.router.dispatch.dispatcher import Dispatcher
+from spotmesh.router.http import routes
 from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.http.request_reader import HttpRequest
-from spotmesh.router.streams.cursor import CursorCodec, create_binding
+from spotmesh.router.streams.cursor import INVALID_CURSOR, CursorCodec, create_binding
+from spotmesh.router.streams.receipt import ReceiptStream
 from spotmesh.router.streams.resumable import ResumableStream
 
-_HEADER_NAME, _NEW_RESPONSE = RESUME_HEADER.lower().encode(), NEW_RESPONSE.encode()
-_FAILOVER_SUFFIX, _ACKNOWLEDGE_SUFFIX = FAILOVER_SUFFIX.encode(), ACKNOWLEDGE_SUFFIX.encode()
-_NEW_HEADERS = {
-    _NEW_RESPONSE + first + second
-    for first in (b"", _FAILOVER_SUFFIX)
-    for second in (b"", _ACKNOWLEDGE_SUFFIX)
-}
+_HEADER_NAME, _NEW_RESPONSE = envelope.RESUME_HEADER.lower().encode(), envelope.NEW_RESPONSE.encode()
+_FAILOVER_SUFFIX, _COMMIT_REQUEST = envelope.FAILOVER_SUFFIX.encode(), envelope.COMMIT_REQUEST.encode()
+_REPLACEABLE_SUFFIX, _LOST_SUFFIX = envelope.REPLACEABLE_SUFFIX.encode(), envelope.LOST_SUFFIX.encode()
+_NEW_HEADERS = (_NEW_RESPONSE, _NEW_RESPONSE + _FAILOVER_SUFFIX)
+_COMMIT_HEADERS = (_COMMIT_REQUEST, _COMMIT_REQUEST + envelope.RETRY_SUFFIX.encode())
+_match_lost_suffix = re.compile(rb"(.*)%b(\d{1,9})" % re.escape(_LOST_SUFFIX)).fullmatch
+
+
+def _split_header(request: HttpRequest) -> tuple[bytes, bool, int]:
+    """Return the header without its last two suffixes, whether the ID is replaceable, and the lost count."""
+    header, lost_count = request.headers[_HEADER_NAME].strip(), 0
+    if match := _LOST_SUFFIX in header and _match_lost_suffix(header):
+        header, lost_count = match[1], int(match[2])
+    return header.removesuffix(_REPLACEABLE_SUFFIX), header.endswith(_REPLACEABLE_SUFFIX), lost_count
 
 
 def is_resumable(request: HttpRequest) -> bool:
@@ -28,16 +40,20 @@ def is_resumable(request: HttpRequest) -> bool:
 
 
 def has_cursor(request: HttpRequest) -> bool:
-    return request.headers.get(_HEADER_NAME, _NEW_RESPONSE).strip() not in _NEW_HEADERS
+    return _HEADER_NAME in request.headers and _split_header(request)[0] not in _NEW_HEADERS
+
+
+def has_receipt(request: HttpRequest) -> bool:
+    return request.headers.get(_HEADER_NAME, b"").strip() in _COMMIT_HEADERS
 
 
 def can_fail_over(request: HttpRequest) -> bool:
     return _FAILOVER_SUFFIX in request.headers.get(_HEADER_NAME, b"")
 
 
-def _get_client_id(request: HttpRequest, key: RequestKey | None) -> bytes:
-    """An ID that the router minted differs between exchanges."""
-    return request.request_id if key else b""
+def _get_bound_id(request: HttpRequest, key: RequestKey | None, is_replaceable: bool) -> bytes:
+    """An ID that the router minted, or that the transport may replace, differs between exchanges."""
+    return request.request_id if key and not is_replaceable else b""
 
 
 class ResumeApi:
@@ -46,10 +62,12 @@ class ResumeApi:
         dispatcher: Dispatcher,
         codec: CursorCodec,
         parse_body: Callable[[HttpRequest], CompletionRequest],
+        get_max_body_size: Callable[[], int],
     ) -> None:
         self._dispatcher = dispatcher
         self._codec = codec
         self._parse_body = parse_body
+        self._get_max_body_size = get_max_body_size
 
     def create_stream(
         self,
@@ -60,7 +78,9 @@ class ResumeApi:
         completion_id: str,
     ) -> ResumableStream:
         dispatcher = self._dispatcher
-        binding = create_binding(request.secret, _get_client_id(request, key), request.endpoint, request.body)
+        _, is_replaceable, lost_count = _split_header(request)
+        bound_id = _get_bound_id(request, key, is_replaceable)
+        binding = create_binding(request.secret, bound_id, request.endpoint, request.body)
         tenant = Tenant(completion.api_key_id, completion.user)
         stream = ResumableStream(
             dispatcher,
@@ -73,7 +93,8 @@ class ResumeApi:
             self._codec,
             binding,
         )
-        stream.needs_acknowledgment = key is not None and _ACKNOWLEDGE_SUFFIX in request.headers[_HEADER_NAME]
+        stream.is_id_replaceable, stream.lost_replica_count = is_replaceable, lost_count
+        stream.max_receipt_size = self._get_max_body_size() if bound_id else 0
         dispatcher.reconnector.streams.add(stream)
         return stream
 
@@ -85,7 +106,8 @@ class ResumeApi:
         The response was admitted once, so no overload refuses it. The resume budget bounds any new work.
         """
         dispatcher, reconnector = self._dispatcher, self._dispatcher.reconnector
-        header, client_id = request.headers[_HEADER_NAME].strip(), _get_client_id(request, key)
+        header, is_replaceable, _ = _split_header(request)
+        client_id = _get_bound_id(request, key, is_replaceable)
         reconnect = self._codec.parse_reconnect(
             header, request.secret, client_id, request.endpoint, request.body, time.time()
         )
@@ -105,4 +127,36 @@ class ResumeApi:
         dispatcher.add_stream(stream, None, key)
         dispatcher.counters.totals["reconnects"] += 1
         reconnector.attach_stream(stream, cursor.replica)
+        return None
+
+    def commit_receipt(
+        self, connection: HttpConnection, request: HttpRequest, key: RequestKey | None
+    ) -> ApiError | None:
+        """Return the refusal, or raise ApiError for an invalid request. No overload refuses a receipt."""
+        dispatcher, api_key = self._dispatcher, request.api_key
+        if key is None or request.version != "1.1":
+            raise ApiError(*INVALID_CURSOR)
+        binding = create_binding(request.secret, request.request_id, request.endpoint, b"")
+        receipt = self._codec.parse_receipt(request.body, binding, time.time())
+        if not dispatcher.can_commit(key):
+            return errors.LEDGER_UNAVAILABLE
+        completion = CompletionRequest(
+            cast(Endpoint, request.endpoint),
+            b"",
+            receipt.user,
+            receipt.prompt_token_count,
+            None,
+            receipt.is_streaming,
+            api_key.id,
+            receipt.is_flex,
+            choice_count=0,
+            key_name=api_key.name,
+            traceparent=routes.get_traceparent(request.headers) if b"traceparent" in request.headers else "",
+        )
+        stream = ReceiptStream(
+            dispatcher, connection, completion, request.request_id, dispatcher.reconnector, receipt
+        )
+        dispatcher.reconnector.streams.add(stream)
+        dispatcher.add_stream(stream, None, None)
+        stream.commit_receipt(key, is_retry=request.headers[_HEADER_NAME].strip() != _COMMIT_REQUEST)
         return None

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import REFUSAL_DEADLINE_S
+from spotmesh.protocol.envelope import MAX_LOST_REPLICAS
 from spotmesh.protocol.frames import Cut
 from spotmesh.protocol.openai import ApiError
 from spotmesh.protocol.replicas import OVERFLOW_REVISION
@@ -99,6 +100,8 @@ class Resumer:
             self.resume_stream(stream, cut.cause, is_charged=False)
         else:
             link.health.record_failure()
+            if cut.cause == "engine_failure":
+                stream.count_lost_replica()
             if cut.cause == "unavailable":
                 failures.add_failure()
                 if failures.is_exhausted:
@@ -141,11 +144,12 @@ class Resumer:
 
     def _resume_lost_stream(self, stream: Stream, link: ReplicaLink) -> None:
         link.cancel_stream(stream)
+        if was_accepted := not stream.is_resume or stream.stream_id <= link.last_received_id:
+            stream.count_lost_replica()
         # Only the link may have failed, and another router may still reach the replica.
         if (not stream.is_resumable or self.is_isolated()) and stream.release_client():
             return
         stream.record_replica_loss(link.entry.region)
-        was_accepted = not stream.is_resume or stream.stream_id <= link.last_received_id
         stream.record_cut(link, was_accepted=True).add_failure(was_accepted=was_accepted)
         if was_accepted and self.attribution.is_cause_of_outage(stream, link):
             stream.fail(errors.create_engine_failure(""))
@@ -177,7 +181,7 @@ class Resumer:
             stream.fail(errors.REPLICA_UNREACHABLE)
             return
         stream.prepare_resume()
-        if not stream.is_resumable:
+        if not stream.is_resumable or (is_charged and stream.lost_replica_count >= MAX_LOST_REPLICAS):
             stream.fail(errors.REPLICA_FAILED)
             return
         if error := self._find_resume_error(stream):

@@ -25,7 +25,6 @@ from spotmesh.protocol.frames import (
     MarkNonResumable,
     PromptDetails,
     Response,
-    RevocationConsent,
     Stall,
     Start,
     StreamMessage,
@@ -63,8 +62,6 @@ class LinkOwner(Protocol):
     def handle_cut(self, stream: Stream, link: "ReplicaLink", cut: Cut) -> None: ...
 
     def handle_stall(self, stream: Stream, link: "ReplicaLink", duration_s: float) -> None: ...
-
-    def handle_consent(self, handle: bytes) -> None: ...
 
 
 class ReplicaLink(Link[AgentFrame]):
@@ -137,7 +134,6 @@ class ReplicaLink(Link[AgentFrame]):
                 handle=stream.handle,
                 client_transcript_size=stream.client_transcript_size,
                 first_prompt_details=stream.prompt_details,
-                needs_acknowledgment=stream.needs_acknowledgment,
                 traceparent=request.traceparent,
             )
         )
@@ -203,8 +199,6 @@ class ReplicaLink(Link[AgentFrame]):
             if stream := self.streams.get(stream_message.stream_id):
                 with stream.isolate_errors():
                     self._apply_stream_message(stream, stream_message)
-            elif isinstance(stream_message, RevocationConsent):
-                self._owner.handle_consent(stream_message.handle)
             elif on_reply := self._count_callbacks.pop(stream_message.stream_id, None):
                 on_reply(cast(Response | Cut, stream_message))
 

@@ -41,7 +41,7 @@ class Assignment:
         "is_resume",
         "link",
         "lost_region",
-        "needs_acknowledgment",
+        "lost_replica_count",
         "needs_admission",
         "prompt_details",
         "region",
@@ -63,14 +63,15 @@ class Assignment:
         self.needs_admission = False
         """The client's cursor may be a replayed one, so a continuation is admitted like a new request."""
         self.prompt_details = self.handle = b""
-        self.needs_acknowledgment = False
         self.client_transcript_size: int | None = None
-        """These three are for Start. Only a ResumableStream sets them."""
+        """This and handle are for Start. Only a ResumableStream sets them."""
         self.link: StreamLink | None = None
         self.failed_link: StreamLink | None = None
         self.failures: FailureHistory | None = None
         self.lost_region: str | None = None
         """The region of the last replica that died with this stream."""
+        self.lost_replica_count = 0
+        """The replicas that failed while they had this response, at this router and at earlier ones."""
         self.is_resume = False
         self.served_at: float | None = None
         """When the current replica sent its first token."""
@@ -116,6 +117,9 @@ class Assignment:
             self.failures.slot_ids.add(link.slot_id)
             self.failures.queued_s = 0.0
         return self.failures
+
+    def count_lost_replica(self) -> None:
+        self.lost_replica_count += 1
 
     def record_replica_loss(self, region: str) -> None:
         self.lost_region = region

@@ -1,7 +1,6 @@
 """One stream's dealings with the ledger: its claim, its commit, and then a confirmation or a revocation."""
 
 import asyncio
-from collections.abc import Callable
 from functools import partial
 
 from spotmesh.ledger.client import LedgerClient
@@ -15,12 +14,12 @@ CLAIM_RETRY_S = 0.25
 class Attempt:
     __slots__ = (
         "_claim_token",
+        "_commit_token",
         "_connection",
+        "_is_final",
         "_is_streaming",
         "_ledger",
-        "_request_revocation",
         "_retry_timer",
-        "_shared_token",
         "key",
     )
 
@@ -31,8 +30,8 @@ class Attempt:
         self._ledger = ledger
         self._connection = connection
         self._is_streaming = is_streaming
-        self._claim_token = self._shared_token = 0
-        self._request_revocation: Callable[[], None] | None = None
+        self._claim_token = self._commit_token = 0
+        self._is_final = False
         self._retry_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -59,9 +58,14 @@ class Attempt:
 
         self.claim_id(handle_verdict)
 
-    def share_token(self, token: int, request_revocation: Callable[[], None]) -> None:
-        """Commit with a token that other workers may commit too. This worker then never revokes it alone."""
-        self._shared_token, self._request_revocation = token, request_revocation
+    def set_commit_token(self, token: int, *, is_final: bool) -> None:
+        """Commit token instead of the claim's. Other workers may commit a final one, so it is not revoked."""
+        self._commit_token, self._is_final = token, is_final
+
+    def release_claim_after(self, delay_s: float) -> None:
+        """The claim must have been granted. It then outlasts release_id()."""
+        asyncio.get_running_loop().call_later(delay_s, self._ledger.release, self.key, self._claim_token)
+        self._claim_token = 0
 
     def commit_id(self, on_claim_verdict: VerdictCallback, on_verdict: VerdictCallback) -> None:
         self._cancel_retry()
@@ -82,16 +86,16 @@ class Attempt:
 
     def release_id(self) -> None:
         self._cancel_retry()
-        for token in (self._claim_token, self._shared_token):
+        for token in (self._claim_token, self._commit_token):
             if token:
                 self._ledger.release(self.key, token)
 
     def track_marker(self, marker_size: int) -> None:
         """Call from the grant's callback, after the marker was written. An unsent marker frees the ID."""
         if self._connection.unsent:
-            ledger, key, token = self._ledger, self.key, self._shared_token or self._claim_token
+            ledger, key, token = self._ledger, self.key, self._commit_token or self._claim_token
             ledger.defer_confirmation(key, token)
-            revoke = self._request_revocation or partial(ledger.revoke, key, token)
+            revoke = (lambda: None) if self._is_final else partial(ledger.revoke, key, token)
             self._connection.call_if_never_sent(marker_size, revoke, partial(ledger.confirm, key, token))
 
     def _cancel_retry(self) -> None:
@@ -101,7 +105,7 @@ class Attempt:
     def _send_commit(self, on_verdict: VerdictCallback) -> None:
         if not self._is_streaming:
             self._connection.set_probing(False)
-        if self._shared_token:
-            self._ledger.commit(self.key, self._shared_token, on_verdict, self._request_revocation)
+        if self._commit_token:
+            self._ledger.commit(self.key, self._commit_token, on_verdict, self._is_final)
         else:
             self._ledger.commit(self.key, self._claim_token, on_verdict)

@@ -1,10 +1,11 @@
-"""Issues and verifies the cursors of docs/reference/resume-protocol.md. Performs no I/O.
+"""Issues and verifies the cursors and receipts of docs/reference/resume-protocol.md. Performs no I/O.
 
 A cursor names a replica's slot and address, which a client must not learn, so it is encrypted as well as
 signed. Any router can then dial that replica, also one that is draining or missing from its directory.
 """
 
 import base64
+import functools
 import hmac
 import itertools
 import re
@@ -16,6 +17,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from spotmesh.protocol.envelope import ATTACH_ONLY_SUFFIX, CANCEL_SUFFIX, ENTRY_SEPARATOR
+from spotmesh.protocol.frames import Finish
 from spotmesh.protocol.openai import ApiError
 from spotmesh.protocol.replicas import ReplicaEntry
 
@@ -32,6 +34,9 @@ _match_header = re.compile(
 ).fullmatch
 
 _SALT_BYTES, _NONCE_BYTES = 16, 12
+_MAX_CACHED_CIPHERS = 256
+_RECEIPT_LABEL = b"\nreceipt\n"
+"""No API key is empty, so a cursor's associated data never begins with it."""
 
 
 class Binding(NamedTuple):
@@ -50,6 +55,25 @@ class Cursor(msgspec.Struct, array_like=True, gc=False):
     issued_at: int
 
 
+class Receipt(msgspec.Struct, array_like=True, gc=False):
+    """The end of a whole answer, and the fields of its usage record. The client cannot read it."""
+
+    handle: bytes
+    finish: Finish
+    completion_id: str
+    user: str
+    is_streaming: bool
+    is_flex: bool
+    prompt_token_count: int
+    region: str
+    revision: str
+    ttft_s: float
+    duration_s: float
+    resume_count: int
+    reconnect_count: int
+    issued_at: int
+
+
 class Reconnect(NamedTuple):
     """A request with a verified cursor. The other fields are the client's word."""
 
@@ -64,6 +88,15 @@ class Reconnect(NamedTuple):
     age_s: float
 
 
+_decode_cursor = msgspec.msgpack.Decoder(Cursor).decode
+_decode_receipt = msgspec.msgpack.Decoder(Receipt).decode
+
+
+def _check_age(issued_at: int, wall_time: float) -> None:
+    if wall_time >= issued_at + CURSOR_LIFETIME_S:
+        raise ApiError(*INVALID_CURSOR)
+
+
 def create_binding(secret: bytes, request_id: bytes, endpoint: str, body: bytes) -> Binding:
     return Binding(b"%b\n%b\n%b\n" % (secret, request_id, endpoint.encode()), body)
 
@@ -75,13 +108,22 @@ class CursorCodec:
         # Each codec has its own key, so a counter never repeats a nonce. Random nonces under one key would
         # reach their collision bound in days at 25,000 requests/s.
         self._salt = secrets.token_bytes(_SALT_BYTES)
-        self._cipher = self._derive_cipher(self._salt)
+        self._get_cipher = functools.lru_cache(_MAX_CACHED_CIPHERS)(self._derive_cipher)
+        self._cipher = self._get_cipher(self._salt)
         self._nonces = itertools.count()
 
     def encode_cursor(self, cursor: Cursor, binding: Binding) -> bytes:
-        nonce = next(self._nonces).to_bytes(_NONCE_BYTES)
-        ciphertext = self._cipher.encrypt(nonce, msgspec.msgpack.encode(cursor), b"".join(binding))
-        return base64.urlsafe_b64encode(self._salt + nonce + ciphertext)
+        return self._encrypt(msgspec.msgpack.encode(cursor), b"".join(binding))
+
+    def encode_receipt(self, receipt: Receipt, binding: Binding) -> bytes:
+        """Return a JSON string, since it becomes the body of a request whose content type is JSON."""
+        return b'"%b"' % self._encrypt(msgspec.msgpack.encode(receipt), _RECEIPT_LABEL + binding.identity)
+
+    def parse_receipt(self, text: bytes, binding: Binding, wall_time: float) -> Receipt:
+        """Raise ApiError unless a router issued the receipt for binding.identity, and it is current."""
+        receipt = _decode_receipt(self._decrypt(text[1:-1], _RECEIPT_LABEL + binding.identity))
+        _check_age(receipt.issued_at, wall_time)
+        return receipt
 
     def parse_reconnect(
         self, header: bytes, secret: bytes, request_id: bytes, endpoint: str, body: bytes, wall_time: float
@@ -93,13 +135,8 @@ class CursorCodec:
         json_size = max(0, len(body) - transcript_size)
         body, transcript = body[:json_size], body[json_size:].replace(ENTRY_SEPARATOR, b"\n")
         binding = create_binding(secret, request_id, endpoint, body)
-        try:
-            plaintext = self._decrypt_cursor(base64.urlsafe_b64decode(match[1]), binding)
-        except (InvalidTag, ValueError):
-            raise ApiError(*INVALID_CURSOR) from None
-        cursor = msgspec.msgpack.decode(plaintext, type=Cursor)
-        if wall_time >= cursor.issued_at + CURSOR_LIFETIME_S:
-            raise ApiError(*INVALID_CURSOR)
+        cursor = _decode_cursor(self._decrypt(match[1], b"".join(binding)))
+        _check_age(cursor.issued_at, wall_time)
         return Reconnect(
             cursor,
             body,
@@ -114,6 +151,16 @@ class CursorCodec:
     def _derive_cipher(self, salt: bytes) -> AESGCM:
         return AESGCM(hmac.digest(self._secret, b"spotmesh cursor 2" + salt, "sha256"))
 
-    def _decrypt_cursor(self, data: bytes, binding: Binding) -> bytes:
-        salt, nonce = data[:_SALT_BYTES], data[_SALT_BYTES : _SALT_BYTES + _NONCE_BYTES]
-        return self._derive_cipher(salt).decrypt(nonce, data[_SALT_BYTES + _NONCE_BYTES :], b"".join(binding))
+    def _encrypt(self, plaintext: bytes, associated_data: bytes) -> bytes:
+        nonce = next(self._nonces).to_bytes(_NONCE_BYTES)
+        return base64.urlsafe_b64encode(
+            self._salt + nonce + self._cipher.encrypt(nonce, plaintext, associated_data)
+        )
+
+    def _decrypt(self, text: bytes, associated_data: bytes) -> bytes:
+        try:
+            data = base64.urlsafe_b64decode(text)
+            salt, nonce = data[:_SALT_BYTES], data[_SALT_BYTES : _SALT_BYTES + _NONCE_BYTES]
+            return self._get_cipher(salt).decrypt(nonce, data[_SALT_BYTES + _NONCE_BYTES :], associated_data)
+        except (InvalidTag, ValueError):
+            raise ApiError(*INVALID_CURSOR) from None

@@ -84,8 +84,9 @@ class EnvelopeResponder(Responder):
     def redirect_stream(self, error_event: bytes) -> None:
         super().abort_stream(error_event + envelope.REDIRECT_COMMENT + envelope.BLOCK_END)
 
-    def request_acknowledgment(self) -> None:
-        super().end_stream(envelope.ACKNOWLEDGE_COMMENT + envelope.BLOCK_END)
+    def send_receipt(self, receipt: bytes) -> None:
+        self.write_chunks(b"")
+        super().end_stream(envelope.RECEIPT_PREFIX + receipt + envelope.BLOCK_END)
 
     def send_reply(self, status: int, body: bytes, headers: bytes = b"") -> int:
         if not self._has_envelope and status != 200:

@@ -1,35 +1,28 @@
 """A stream whose client can reconnect to any router (docs/reference/resume-protocol.md).
 
-Each Start has its own handle, which names one sequence of bytes and yields the commit token. So every worker
-that delivers those bytes commits the same token, and the ledger grants it again. A commit is useless to a
-client that lacks the handle's cursor. So a handle that replaces another is committed only after the client
-has presented its cursor.
+Each Start has its own handle, which names one sequence of bytes and yields the commit tokens. A commit is
+useless to a client that cannot get the answer's end, and the replica and this router may both fail. So the
+stream ends with a receipt instead of a commit (receipt.py), unless the client can replace its ID.
 """
 
 import asyncio
 import secrets
 import time
-from functools import partial
-from typing import Protocol
 
 from msgspec.structs import replace
 
-from spotmesh.protocol.envelope import BLOCK_END, CURSOR_PREFIX, RENEWAL_PREFIX
+from spotmesh.protocol.envelope import BLOCK_END, CURSOR_PREFIX, LOST_PREFIX, RENEWAL_PREFIX
 from spotmesh.protocol.frames import (
     RETENTION_S,
     Attach,
     Attached,
-    Finish,
-    RequestRevocation,
     format_chunk,
 )
-from spotmesh.protocol.ledger import RequestKey, Verdict, derive_token
+from spotmesh.protocol.ledger import RequestKey, Verdict, derive_final_token
 from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
-from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router import errors
 from spotmesh.router.http.connection import HttpConnection
-from spotmesh.router.http.responses import EMPTY_COMMENT_CHUNK
 from spotmesh.router.streams.cursor import (
     CURSOR_RENEWAL_S,
     HANDLE_BYTES,
@@ -37,39 +30,31 @@ from spotmesh.router.streams.cursor import (
     Binding,
     Cursor,
     CursorCodec,
+    Receipt,
     Reconnect,
 )
-from spotmesh.router.streams.responder import EnvelopeResponder
-from spotmesh.router.streams.stream import State, Stream, StreamLink, StreamOwner
+from spotmesh.router.streams.envelope_stream import EnvelopeStream, ResumeRegistry
+from spotmesh.router.streams.stream import State, StreamLink, StreamOwner
 
 MAX_COMMIT_RECONNECTS = 2
 """A client takes heartbeats for progress, so it would otherwise follow commit timeouts forever."""
 CONTINUATION_CLAIM_TIMEOUT_S = 2.5
-"""The ledger keeps a silent worker's claims for 2 s, and withholds a verdict for as long after a commit."""
+"""The ledger withholds a verdict for up to 2 s after a commit."""
+RECEIPT_CLAIM_S = 2.0
+"""The claim outlasts the stream by this time, so that no duplicate starts while the receipt is presented."""
 
 
-class ResumeRegistry(Protocol):
-    streams_by_handle: dict[bytes, "ResumableStream"]
-
-    def get_link(self, replica: ReplicaEntry) -> StreamLink | None: ...
-
-    def request_revocation(
-        self, replica: ReplicaEntry, request: RequestRevocation, key: RequestKey
-    ) -> None: ...
-
-
-class ResumableStream(Stream):
+class ResumableStream(EnvelopeStream):
     __slots__ = (
         "_binding",
         "_codec",
         "_cursor",
-        "_held_cursor",
-        "_registry",
+        "_is_claim_granted",
         "attach_number",
+        "is_id_replaceable",
+        "max_receipt_size",
         "reconnect",
     )
-    _responder: EnvelopeResponder
-    responder_type = EnvelopeResponder
 
     def __init__(
         self,
@@ -93,8 +78,9 @@ class ResumableStream(Stream):
         """None once a replica that retains nothing has had the stream: the client's transcript has a gap."""
         self._cursor: Cursor | None = None
         """The latest that was sent or presented."""
-        self._held_cursor = b""
-        """A continuation's. With it, the client would lose the cursor of an answer that may be committed."""
+        self.is_id_replaceable = self._is_claim_granted = False
+        self.max_receipt_size = 0
+        """A router would refuse a larger one as a request's body. 0 if the client needs none."""
 
     def restore_position(self, reconnect: Reconnect) -> None:
         """Take the client's transcript, which applies unless the cursor's replica supplies its own."""
@@ -120,9 +106,7 @@ class ResumableStream(Stream):
         super().prepare_resume()
         if self.reconnect and self._attempt and not self._attempt.has_claim:
             self._is_claim_pending, loop = True, asyncio.get_running_loop()
-            self._claim_timer = loop.call_later(
-                CONTINUATION_CLAIM_TIMEOUT_S, self._handle_continuation_timeout
-            )
+            self._claim_timer = loop.call_later(CONTINUATION_CLAIM_TIMEOUT_S, self._stop_holding)
             self._attempt.take_over_claim(self._handle_continuation_verdict)
 
     def attach(self, link: StreamLink, stream_id: int) -> None:
@@ -131,8 +115,6 @@ class ResumableStream(Stream):
         self.handle, self.attach_number, text = b"", 0, b""
         if not link.retains_answers:
             self._binding = None
-        may_miss_cursor = self.needs_acknowledgment or (self._cursor and self._attempt)
-        self.needs_acknowledgment = bool(self._binding and may_miss_cursor)
         if self._binding:
             self.handle = secrets.token_bytes(HANDLE_BYTES)
             self._registry.streams_by_handle[self.handle] = self
@@ -143,8 +125,6 @@ class ResumableStream(Stream):
         chunk = format_chunk(CURSOR_PREFIX + text + BLOCK_END)
         if self._held_output:
             self._held_output += chunk
-        elif self.reconnect and self._is_claim_pending:
-            self._held_cursor = chunk
         else:
             self._responder.write_chunks(chunk)
 
@@ -161,56 +141,32 @@ class ResumableStream(Stream):
         self._counters.totals["replays"] += 1
         if self._attempt:
             # The claim only deters duplicates. An earlier exchange of this response may hold the commit.
-            self._attempt.take_over_claim(lambda verdict: None)
+            self._attempt.take_over_claim(self._record_claim_verdict)
         self.write_output(attached.output)
 
     def send_keep_alive(self) -> None:
         if not (self.reconnect and self._is_claim_pending):
             super().send_keep_alive()
 
-    def send_heartbeat(self) -> None:
-        if not self._connection.unsent:
-            self._write_comment(EMPTY_COMMENT_CHUNK)
+    def count_lost_replica(self) -> None:
+        super().count_lost_replica()
+        self._write_comment(format_chunk(b"%b%d%b" % (LOST_PREFIX, self.lost_replica_count, BLOCK_END)))
 
     def renew_cursor_if_due(self, wall_time: float) -> None:
         """Only a running answer gets a renewal, so a cursor's age shows whether it is a replayed one."""
         if (cursor := self._cursor) is None or wall_time < cursor.issued_at + CURSOR_RENEWAL_S:
             return
         is_attaching = self.attach_number and self.is_awaiting_replica
-        if (
-            self._binding
-            and self.link is not None
-            and not (is_attaching or self._held_output or self._held_cursor)
-        ):
+        if self._binding and self.link is not None and not (is_attaching or self._held_output):
             self._cursor = replace(cursor, issued_at=int(wall_time))
             text = self._codec.encode_cursor(self._cursor, self._binding)
             self._write_comment(format_chunk(RENEWAL_PREFIX + text + BLOCK_END))
 
-    def commit(self, finish: Finish) -> None:
-        if self.needs_acknowledgment:
-            self._move_to(State.COMMITTING)
-            if not self._wait_for_claim():
-                self._stop_holding()
-            return
-        if self._attempt and self.handle:
-            assert self._cursor is not None
-            request = RequestRevocation(self.handle, self.attach_number)
-            # A callback that held this stream would form a cycle, which workers rarely collect.
-            revoke = partial(
-                self._registry.request_revocation, self._cursor.replica, request, self._attempt.key
-            )
-            self._attempt.share_token(derive_token(self.handle), revoke)
-        super().commit(finish)
-
     def fail(self, error: ApiError) -> None:
-        if error in errors.ROUTER_FAULTS and self.release_client():
+        # A client replaces its ID only after an HTTP status, which the next exchange gets.
+        needs_new_id = self.is_id_replaceable and error.status == 409 and self.has_head
+        if (error in errors.ROUTER_FAULTS or needs_new_id) and self.release_client():
             return
-        if (
-            error is errors.VERDICT_ERRORS[Verdict.COMPLETED]
-            and self.is_awaiting_replica
-            and not self.has_head
-        ):
-            error = errors.COMMITTED_REPLICA_UNREACHABLE
         is_lost = error is errors.REPLICA_FAILED and self._has_client_output and not self.has_head
         if is_lost:
             # A replica whose link is still open may only be paused.
@@ -234,38 +190,71 @@ class ResumableStream(Stream):
             self.cut_exchange()
         return bool(self._binding)
 
-    def cut_exchange(self) -> None:
-        if self.state is not State.ENDED:
-            self._handle_hang_up()
-            self._connection.abort_response(b"")
-
-    def _write_comment(self, chunk: bytes) -> None:
-        self._responder.write_chunks(chunk)
-        if self._connection.unsent and self.link is not None:
-            self.link.discard_sender(self)
-
     def _wait_for_claim(self) -> bool:
         return super()._wait_for_claim() if self.reconnect is None else self._is_claim_pending
 
     def _stop_holding(self) -> None:
-        if self._held_cursor:
-            self._responder.write_chunks(self._held_cursor)
-            self._held_cursor = b""
+        was_pending = self._is_claim_pending
         super()._stop_holding()
-        if self.needs_acknowledgment and self.state is State.COMMITTING:
-            self._end("acknowledgments")
-            self._responder.request_acknowledgment()
+        if was_pending and self.state is State.COMMITTING and self._needs_receipt():
+            self._request_commit()
+
+    def _needs_receipt(self) -> bool:
+        return bool(self._attempt and self.handle and self.max_receipt_size)
+
+    def _request_commit(self) -> None:
+        if self._needs_receipt():
+            # A duplicate gets its 409 from the claim, before it has any output.
+            if self._wait_for_claim():
+                return
+            super()._stop_holding()
+            if len(receipt := self._encode_receipt()) <= self.max_receipt_size:
+                self._end_with_receipt(receipt)
+                return
+            self.max_receipt_size = 0
+        if self._attempt and self.handle:
+            self._attempt.set_commit_token(derive_final_token(self.handle), is_final=True)
+        super()._request_commit()
+
+    def _encode_receipt(self) -> bytes:
+        assert self.finish is not None and self._binding is not None
+        request = self.request
+        receipt = Receipt(
+            self.handle,
+            replace(self.finish, last_output=b""),
+            self.completion_id,
+            request.user,
+            request.is_streaming,
+            request.is_flex,
+            request.prompt_token_count,
+            self.region,
+            self.revision,
+            self._ttft_s or 0.0,
+            time.monotonic() - self.admitted_at,
+            self.resume_count,
+            self.reconnect_count,
+            int(time.time()),
+        )
+        return self._codec.encode_receipt(receipt, self._binding)
+
+    def _end_with_receipt(self, receipt: bytes) -> None:
+        if self._attempt and self._is_claim_granted:
+            self._attempt.release_claim_after(RECEIPT_CLAIM_S)
+        self._end("receipts")
+        self._responder.send_receipt(receipt)
+
+    def _record_claim_verdict(self, verdict: Verdict) -> None:
+        self._is_claim_granted = verdict is Verdict.GRANTED
+
+    def _handle_claim_verdict(self, verdict: Verdict) -> None:
+        self._record_claim_verdict(verdict)
+        super()._handle_claim_verdict(verdict)
 
     def _handle_continuation_verdict(self, verdict: Verdict) -> None:
-        """A replica that has not replied may still serve the claim's holder, which may then commit."""
+        """The claim's holder may be the router that the client has left, so IN_PROGRESS is no refusal."""
+        self._record_claim_verdict(verdict)
         if verdict in (Verdict.COMPLETED, Verdict.UNCONFIRMED, Verdict.EXPIRED):
             self.fail(errors.VERDICT_ERRORS[verdict])
-        elif verdict is Verdict.GRANTED or not self.is_awaiting_replica:
-            self._stop_holding()
-
-    def _handle_continuation_timeout(self) -> None:
-        if self._is_claim_pending and self.is_awaiting_replica:
-            self.fail(errors.REPLICA_SILENT)
         else:
             self._stop_holding()
 
@@ -285,10 +274,6 @@ class ResumableStream(Stream):
         """The presented cursor stays registered, so that it has only one continuation per worker."""
         if not self.attach_number:
             self._discard_registration(self.handle)
-
-    def _discard_registration(self, handle: bytes) -> None:
-        if self._registry.streams_by_handle.get(handle) is self:
-            del self._registry.streams_by_handle[handle]
 
     def _end(self, outcome: str) -> None:
         self._discard_registration(self.handle)

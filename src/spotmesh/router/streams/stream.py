@@ -198,10 +198,7 @@ class Stream(AccountedStream):
             self.write_output(finish.last_output)
         self._move_to(State.COMMITTING)
         self._count_tokens(finish)
-        if self._attempt is None:
-            self._handle_commit_verdict(Verdict.GRANTED)
-        else:
-            self._attempt.commit_id(self._handle_claim_verdict, self._handle_commit_verdict)
+        self._request_commit()
 
     def reject(self, response: Response) -> None:
         """Pass on the error with which the engine blamed the request."""
@@ -282,6 +279,12 @@ class Stream(AccountedStream):
     def _create_attempt(self, key: RequestKey) -> Attempt:
         self._attempt = Attempt(self._owner.ledger, key, self._connection, self.request.is_streaming)
         return self._attempt
+
+    def _request_commit(self) -> None:
+        if self._attempt is None:
+            self._handle_commit_verdict(Verdict.GRANTED)
+        else:
+            self._attempt.commit_id(self._handle_claim_verdict, self._handle_commit_verdict)
 
     def _handle_claim_verdict(self, verdict: Verdict) -> None:
         if verdict is Verdict.GRANTED:

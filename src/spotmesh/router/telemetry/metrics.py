@@ -20,7 +20,7 @@ _TOTALS = {
     "resumes": "Streams that left a failed or slow replica.",
     "handovers": "Streams that left a replica before its reclaim or shutdown.",
     "reconnects": "Requests with a valid cursor, from clients that lost a router.",
-    "acknowledgments": "Moved answers whose client was asked to reconnect before the commit.",
+    "receipts": "Whole answers whose client was given a receipt, with which it asks for the commit.",
     "replays": "Reconnects that a replica served from a retained answer.",
     "rejections": "New requests that an agent rejected.",
     "tokens": "Tokens of the streams that have ended.",

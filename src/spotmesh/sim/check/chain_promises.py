@@ -50,7 +50,7 @@ class ChainPromises:
             (
                 "explicit_error",
                 "a transport gave up on a stream, though no fault affected it",
-                history.has_outcome(Outcome.RECONNECT_FAILED) & ~has_fault,
+                history.has_outcome(Outcome.RECONNECT_FAILED) & ~has_fault & ~_has_lost_id(history),
             ),
         ):
             examples = describe_attempts(self._run, history, mask)
@@ -91,15 +91,25 @@ def _has_two_cursors(history: History) -> Mask:
     return np.bincount(marked.attempt_index[1:][differs], minlength=len(history.attempts)) > 0
 
 
+def _has_lost_id(history: History) -> Mask:
+    """Return whether each chain ended with 409, while another attempt had the marker of its ID."""
+    exchanges = history.exchanges
+    is_last = np.diff(exchanges.attempt_index.astype(np.int64), append=-1) != 0
+    has_conflict = history.has_exchange(is_last & (exchanges.status == 409))
+    return has_conflict & _has_rival(history, history.has_flag(Flag.MARKED_COMPLETE))
+
+
 def _may_have_lost_commit(history: History) -> Mask:
-    """Return whether another attempt of the ID, sent before this one ended, may have committed."""
+    may_commit = (history.attempts.status == 200) & ~history.has_outcome(Outcome.ERROR_EVENT)
+    return _has_rival(history, may_commit | history.has_flag(Flag.MARKED_COMPLETE))
+
+
+def _has_rival(history: History, is_candidate: Mask) -> Mask:
+    """Return whether another candidate with the ID was sent before each failed chain ended."""
     attempts = history.attempts
-    may_commit = history.has_flag(Flag.MARKED_COMPLETE) | (
-        (attempts.status == 200) & ~history.has_outcome(Outcome.ERROR_EVENT)
-    )
-    is_rival = np.zeros(len(attempts), bool)
-    failures = np.unique(history.exchanges.attempt_index)
-    for index in failures[~history.has_outcome(Outcome.COMPLETE)[failures]]:
-        others = np.flatnonzero(may_commit & (history.request_indexes == history.request_indexes[index]))
-        is_rival[index] = np.any((others != index) & (attempts.send_s[others] < attempts.end_s[index]))
-    return is_rival
+    has_rival = np.zeros(len(attempts), bool)
+    chains = np.unique(history.exchanges.attempt_index)
+    for index in chains[~history.has_outcome(Outcome.COMPLETE)[chains]]:
+        others = np.flatnonzero(is_candidate & (history.request_indexes == history.request_indexes[index]))
+        has_rival[index] = np.any((others != index) & (attempts.send_s[others] < attempts.end_s[index]))
+    return has_rival

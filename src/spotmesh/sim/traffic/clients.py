@@ -27,7 +27,7 @@ from spotmesh.sim.traffic.pacer import Pacer
 from spotmesh.sim.traffic.pool import ConnectionPool
 from spotmesh.sim.traffic.record_merging import merge_records
 from spotmesh.sim.traffic.requests import RequestEncoder, create_request_id
-from spotmesh.sim.traffic.resumption import ResumingClient, has_end_comment
+from spotmesh.sim.traffic.resumption import ResumingClient, has_end_comment, has_receipt
 from spotmesh.sim.traffic.retries import compute_retry_delay
 from spotmesh.sim.traffic.routing import RouterSelector
 
@@ -260,6 +260,9 @@ class Clients:
     def _end_exchange(self, client: ResumingClient, send_time: float, exchange: Exchange) -> None:
         if has_end_comment(exchange):
             self._unverified_answers.add_callback(partial(self._complete_call, client, send_time, exchange))
+        elif has_receipt(exchange):
+            # Deferring it would delay the commit.
+            self._complete_call(client, send_time, exchange)
         else:
             self._continue_call(client, send_time, exchange)
 

@@ -10,7 +10,8 @@ _IGNORED_STARTS = (CHECKPOINT_PREFIX, b":")
 def merge_records(body: bytes) -> bytes:
     """Return a body whose events, as the transport passes them on, have the same judgement.
 
-    body must end with the end comment, which releases all events. Only a reconnect reads the checkpoints.
+    body must end with the end comment or a receipt, which release all events. Only a reconnect reads the
+    checkpoints.
     """
     blocks = [block for block in body.split(BLOCK_END) if block[:2] not in _IGNORED_STARTS]
     return BLOCK_END.join(merge_token_events(blocks))

@@ -11,7 +11,7 @@ from spotmesh.client.call import Exchange as ExchangePlan
 from spotmesh.client.call import ResumableCall
 from spotmesh.client.response import Reply
 from spotmesh.client.routers import RouterPool
-from spotmesh.protocol.envelope import BLOCK_END, END_COMMENT
+from spotmesh.protocol.envelope import BLOCK_END, END_COMMENT, RECEIPT_PREFIX
 from spotmesh.sim.records.history import ExchangeRecord, Outcome
 from spotmesh.sim.traffic.attempts import Attempt, Request
 from spotmesh.sim.traffic.exchange import RESUME_HEADER_NAME, Exchange, count_tokens
@@ -29,7 +29,6 @@ class _ScenarioRouters(RouterPool):
         self._request = request
         self._router_index = router_index
         self._is_first_exchange = True
-        self.is_path_fast = True  # A simulated client stands for a transport that has made earlier requests.
 
     def __len__(self) -> int:
         return self._selector.router_count
@@ -84,17 +83,20 @@ class ResumingClient:
         return self._chain[-1][0] if self._chain else None
 
     def list_reconnects(self) -> list[ExchangeRecord]:
-        """Return the attempt's exchanges, or none if it had only one."""
-        return [record for _, record in self._chain] if len(self._chain) > 1 else []
+        """Return the attempt's exchanges, or none if it had only the first and one for a receipt."""
+        return [record for _, record in self._chain] if self._has_reconnected() else []
+
+    def _has_reconnected(self) -> bool:
+        return len(self._chain) > 1 + bool(self._call.response.receipt)
 
     def format_cancel_header(self) -> str:
         return self._call.response.format_cancel_header()
 
     def plan_exchange(self, now: float) -> ExchangePlan:
-        if self.attempt and self.has_cursor:
-            self.attempt.resume_token_counts += (count_tokens(self._events),)
-        else:
+        if not (self.attempt and self.has_cursor):
             self.attempt, self._chain = None, []
+        elif not self._call.response.receipt:
+            self.attempt.resume_token_counts += (count_tokens(self._events),)
         return self._call.begin_exchange(now)
 
     def end_exchange(self, exchange: Exchange, send_time: float) -> bool:
@@ -152,3 +154,10 @@ def is_resumable_response(exchange: Exchange) -> bool:
 def has_end_comment(exchange: Exchange) -> bool:
     """Tell without parsing whether no further exchange can follow."""
     return exchange.body.endswith(END_COMMENT + BLOCK_END)
+
+
+def has_receipt(exchange: Exchange) -> bool:
+    """Tell without parsing whether only exchanges for the commit follow. A receipt is one line."""
+    body = exchange.body
+    start = body.rfind(b"\n", 0, -len(BLOCK_END)) + 1
+    return body.endswith(BLOCK_END) and body.startswith(RECEIPT_PREFIX, start)
