@@ -1,7 +1,7 @@
 # Journal
 
 Why spotmesh is built as it is. Each entry has the problem, the options with their numbers, and what failed. Entries describe the code of
-their time; [the manual](../README.md#documentation) describes it today.
+their time; [the manual](../docs/README.md) describes it today.
 
 ## Key decisions
 

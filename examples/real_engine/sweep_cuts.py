@@ -2,7 +2,7 @@
 
 Usage: python sweep_cuts.py SERVER_URL [--cuts N] [--concurrency N] [--temperature T]
 
-The server must serve, as `coder`, a model that reasons and calls tools (docs/reference/engines.md).
+The server must serve, as `coder`, a model that reasons and calls tools (docs/how-to/model-servers.md).
 Two replicas reach it through a proxy. For each cut, the proxy replays the start of the uncut answer and
 resets the connection. The router then resumes on the other replica, and the server generates the rest.
 """

@@ -1,7 +1,7 @@
 """Show that vLLM by itself returns invalid arguments if the model writes `<tool_call>` while it reasons.
 
 Usage: python call_tag_in_reasoning.py SERVER_URL [ANSWER_COUNT]
-Start vLLM as docs/reference/engines.md says. The requests are not cut, and do not pass through spotmesh.
+Start vLLM as docs/how-to/model-servers.md says. The requests are not cut, and do not pass through spotmesh.
 """
 
 import json

@@ -69,7 +69,7 @@ def prepare_nginx_http(directory, address, router_address):
 
 
 def prepare_nginx(directory, address, router_address, second_address=None):
-    guide = (REPOSITORY_DIRECTORY / "docs/how-to/deployment.md").read_text()
+    guide = (REPOSITORY_DIRECTORY / "docs/how-to/load-balancer.md").read_text()
     text = re.search(r"```nginx\n(.*?)```", guide, re.DOTALL)[1]
     text = text.replace("listen 443", f"listen {address}")
     text = text.replace("router-1.example.com:8400", router_address)

@@ -1,4 +1,4 @@
-"""Follows docs/concepts/ledger.md from one ledger shard to two and then four, with etcd, TLS and traffic.
+"""Follows docs/how-to/add-ledger-shards.md from one shard to two and four, with etcd, TLS and traffic.
 
     python -m tests.upgrade.reshard OLD_CHECKOUT D
 

@@ -2,7 +2,7 @@
 
 After a change to those requests, record again:
 python -m tests.agent.http_engine.test_recorded_engines NAME URL
-(docs/reference/engines.md has the servers' commands). Only new requests reach the server, unless you
+(docs/how-to/model-servers.md has the servers' commands). Only new requests reach the server, unless you
 delete the file.
 """
 
