@@ -2,6 +2,7 @@ import pytest
 
 from spotmesh.agent.admission.prefill_queue import PrefillQueue
 from spotmesh.agent.progress import ProgressMeter
+from spotmesh.agent.progress.generation import State
 from spotmesh.config.service import ReplicaConfig
 
 RATED = ReplicaConfig(
@@ -299,3 +300,28 @@ def test_hang_during_a_long_prompt_is_noticed_without_that_prompts_progress():
         engine.run(0.25)
         engine.meter.record_work(engine.now)
     assert engine.run(10) == 0
+
+
+def test_generation_passes_through_the_four_states():
+    engine = Engine()
+    first, second = engine.add_prompt("first", 200), engine.add_prompt("second", 1)
+    for _ in range(4):
+        engine.meter.record_work(engine.now)
+        engine.run(0.5)
+    assert (first.state, second.state) == (State.PREFILLING, State.QUEUED)
+    for key, progress in [("first", first), ("second", second)]:
+        engine.meter.record_first_token(key, engine.now)
+        engine.decoding[key] = progress
+    engine.run(1, 32)
+    del engine.decoding["second"]
+    engine.run(1, 32)
+    assert (first.state, second.state) == (State.DECODING, State.WITHHELD)
+
+
+def test_comments_alone_reveal_a_hang_although_no_probe_runs():
+    engine = Engine()
+    engine.add_prompt("short", 1)
+    for _ in range(62):
+        engine.meter.record_activity("short", engine.now)
+        engine.run(1)
+    assert engine.meter.speed == 0

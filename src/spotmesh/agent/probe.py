@@ -94,7 +94,7 @@ class Prober:
         meter = self._replica.meter
         is_due = now - self._started_at >= PROBE_INTERVAL_S
         if self._probe is not None and not self._probe.has_ended:
-            if now > self._probe.progress.due_at + PROBE_INTERVAL_S:
+            if now > self._probe.progress.deadline + PROBE_INTERVAL_S:
                 self.cancel()
         elif meter.is_measuring:
             self._measured_at = now
