@@ -159,6 +159,9 @@ async def run_benchmark(options, cpus):
         return
     leader = status.get("leader") or "c0"
 
+    if options.halve_cpu_time:
+        for cpu in cpus[:2]:
+            common.start_process([cpu], "spinner", "timeit", "while True: pass")
     start_time = time.time()
     Path("wave.new").write_text(json.dumps([0.4, options.wave_spread_s, options.wave_regions]))
     Path("wave.new").rename("wave")
@@ -217,6 +220,7 @@ def main():
     parser.add_argument("--shared-cpus", action="store_true", help="do not pin the controllers")
     parser.add_argument("--wave-spread-s", type=float, default=2.0)
     parser.add_argument("--wave-regions", type=int, default=common.REGION_COUNT, help="each loses 40%%")
+    parser.add_argument("--halve-cpu-time", action="store_true", help="of the controllers, from the wave on")
     parser.add_argument("--steady-only", action="store_true", help="stop before the wave")
     options = parser.parse_args()
     common.enter_namespaces(__spec__.name)
