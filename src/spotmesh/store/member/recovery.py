@@ -4,9 +4,10 @@ import asyncio
 from collections.abc import Collection
 
 from spotmesh.store.member import decision
-from spotmesh.store.member.lifecycle import POLL_INTERVAL_S, list_missing_promises
 from spotmesh.store.member.messages import GENERATIONS_PER_RECOVERY, ClusterView, Proposal
 from spotmesh.store.member.peers import Peers
+from spotmesh.store.member.state import POLL_INTERVAL_S
+from spotmesh.store.member.stopped import list_missing_promises
 from spotmesh.store.member.verification import describe_disk_faults, find_suspect_databases
 
 RECOVERY_TIMEOUT_S = 30.0
