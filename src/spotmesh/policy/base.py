@@ -46,6 +46,7 @@ class MarketEvent(msgspec.Struct, frozen=True):
     offering: Offering
     kind: Literal["launched", "refused", "preempted"]
     """`preempted` is reported once per machine: at its notice, or at its loss if there was none."""
+    has_notice: bool = True
 
 
 class Overflow(msgspec.Struct, frozen=True):

@@ -40,6 +40,11 @@ GROWTH_PRIOR_FACTOR = 2.5
 """Widens that prior when a fitted trend is weighed against it, because steep trends are not that rare."""
 MAX_DECLINE_PER_TIMESCALE = 0.25
 """Applies for one timescale after a peak, so that a dip in demand reports retires few replicas."""
+PRIOR_CACHE_RESERVE_SHARE = 0.04
+"""Of initial_replicas, in case the traffic depends on caches. A first fleet that is too large soon shrinks,
+but one that is too small stays so for a load time, with all its caches cold."""
+REPRESENTATIVE_SHARE = 0.9
+"""Traffic without cache hits ends that reserve once it has reached this share of initial_replicas."""
 
 
 class Forecast(NamedTuple):
@@ -52,6 +57,8 @@ class Forecast(NamedTuple):
     transient_replicas: float = 0.0
     """What a steep trend or cold caches add to `replicas`. It launches nothing, because it may end before a
     machine has loaded. It defers retirements, which take a load time to undo."""
+    prior_headroom: int = 0
+    """Added until the traffic shows whether it depends on caches."""
 
 
 class ForecastState(msgspec.Struct):
@@ -104,6 +111,7 @@ class DemandForecaster:
         self._relative_error = 0.0
         """The highest of the recent samples."""
         self._has_own_sample = False
+        self.prior_headroom = int(PRIOR_CACHE_RESERVE_SHARE * config.initial_replicas)
         self._projected_replicas = self._cold_replicas = 0.0
 
     @property
@@ -123,29 +131,40 @@ class DemandForecaster:
         transient_replicas = (
             max(self._projected_replicas, self._cold_replicas, state.replicas) - state.replicas
         )
-        return Forecast(state.replicas, state.deviation, state.loss_factor, transient_replicas)
+        return Forecast(
+            state.replicas, state.deviation, state.loss_factor, transient_replicas, self.prior_headroom
+        )
 
     def _add_demand(self, now: float, demand: Demand) -> None:
         state, workload = self.state, self._workload_model.convert_demand(now, demand, self.state.workload)
         previous_replicas = state.replicas
         if workload.replicas:
             state.loss_factor = workload.loss_factor
+        if state.loss_factor > 1 or workload.replicas >= REPRESENTATIVE_SHARE * self._get_initial_minimum(
+            now
+        ):
+            self.prior_headroom = 0
         if workload.work_ratio != 1:
-            self._rescale_history(workload)
+            self._rescale_history(now, workload)
         self._relative_error = max(self._relative_error, demand.relative_error)
         self._add_sample(now, workload.replicas, demand.stream_count / demand.stream_duration_s)
         # Cold work ends before a new replica has loaded, so it launches none. It keeps those that exist.
         self._cold_replicas = workload.cold_replicas if workload.cold_replicas > workload.replicas else 0.0
         state.replicas = max(state.replicas, min(self._cold_replicas, previous_replicas))
 
-    def _rescale_history(self, workload: ReplicaDemand) -> None:
+    def _get_initial_minimum(self, now: float) -> float:
+        """initial_replicas is the least demand of the first load time."""
+        started_at = self.state.first_sample_at
+        return self._initial_replicas if started_at is None or now - started_at < self._horizon_s else 0.0
+
+    def _rescale_history(self, now: float, workload: ReplicaDemand) -> None:
         """Restate past demand at today's cached share, which drifts for minutes after a reclaim."""
         state, ratio = self.state, workload.work_ratio
         state.bucket_demands = [ratio * demand for demand in state.bucket_demands]
         self._samples = [(time, ratio * demand, rate) for time, demand, rate in self._samples]
         if workload.is_prefill_bound and ratio < 1:
             # Caches that warm up are no dip in the reports, so the forecast may fall at once.
-            state.replicas *= ratio
+            state.replicas = max(ratio * state.replicas, min(self._get_initial_minimum(now), state.replicas))
             state.recent_estimates = [(time, ratio * estimate) for time, estimate in state.recent_estimates]
 
     def _add_sample(self, now: float, replicas: float, request_rate: float) -> None:
@@ -190,7 +209,7 @@ class DemandForecaster:
         """Return the demand one load time ahead, with and without the bounds on its growth."""
         state = self.state
         times, demands = np.array(state.bucket_times), np.array(state.bucket_demands)
-        # initial_replicas is the least demand of the first load time, so growth below it is no trend.
+        # Growth below the initial minimum is no trend.
         elapsed_s = times - (state.first_sample_at or 0.0)
         is_initial = (elapsed_s >= 0) & (elapsed_s < self._horizon_s)
         trend = self._fit_trend(now - times, demands, np.where(is_initial, self._initial_replicas, 0.0))

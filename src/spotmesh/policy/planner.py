@@ -104,6 +104,8 @@ class Planner(abc.ABC):
     def plan(self, snapshot: Snapshot) -> Plan:
         if self._has_inherited_fleet is None:
             self._has_inherited_fleet = bool(snapshot.replicas)
+            if self._has_inherited_fleet:
+                self._forecaster.prior_headroom = 0
         for event in snapshot.events:
             pool = self._topology.pool_by_offering[event.offering]
             if event.kind == "refused":
@@ -198,7 +200,7 @@ class Planner(abc.ABC):
 
     def _set_state(self, state: PolicyState) -> None:
         if state.forecast.first_sample_at is not None:
-            self._forecaster.state = state.forecast
+            self._forecaster.state, self._forecaster.prior_headroom = state.forecast, 0
         pools = self._topology.pool_by_offering
         self._refusing_pools = {pools[item] for item in state.refusing_offerings if item in pools}
         self._has_inherited_fleet = False

@@ -14,6 +14,7 @@ from spotmesh.policy.exposure import Exposure
 from spotmesh.policy.forecast import Forecast
 from spotmesh.policy.hazard import HazardModel
 from spotmesh.policy.locality import Locality
+from spotmesh.policy.loss_filter import LossFilter
 from spotmesh.policy.planner import FleetSize, Planner, PolicyState
 from spotmesh.policy.sizing import HeadroomSizer
 from spotmesh.policy.storm import StormDetector
@@ -56,6 +57,7 @@ class RiskPolicy(Planner):
         topology = self._topology
         self._hazard = HazardModel(topology)
         self._storm = StormDetector(topology)
+        self._loss_filter = LossFilter(topology)
         self._exposure = Exposure(topology, self._hazard)
         self._locality = Locality(config)
         self._churn_backoff = ChurnBackoff(config.max_load_time_s)
@@ -123,10 +125,9 @@ class RiskPolicy(Planner):
                 if not draft.ready.by_pool[pool]:
                     self._churn_backoff.record_total_loss(pool, snapshot.now)
         draft.avoided_pools = set(self._churn_backoff.get_closed_pools(snapshot.now))
-        self._storm.observe_events(snapshot.now, snapshot.events, self._hazard, held.spot_units_by_region)
-        if self._hazard.observe_events(
-            snapshot.now, snapshot.events, held.by_pool, self._storm.state.probability
-        ):
+        events = self._loss_filter.select_events(snapshot.events, held.by_pool)
+        self._storm.observe_events(snapshot.now, events, self._hazard, held.spot_units_by_region)
+        if self._hazard.observe_events(snapshot.now, events, held.by_pool, self._storm.state.probability):
             self._exposure = Exposure(self._topology, self._hazard)
             self._sized_units = None
         if overflow := snapshot.overflow:

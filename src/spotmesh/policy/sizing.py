@@ -16,6 +16,7 @@ from spotmesh.policy.headroom import compute_expected_shortfalls, compute_loss_d
 from spotmesh.policy.storm import StormDetector
 from spotmesh.policy.storm_reserve import StormReserve
 from spotmesh.policy.topology import Topology
+from spotmesh.policy.workload import AFFINITY_RESERVE_PER_COLD_LOAD
 
 MODEL_PESSIMISM = 1.25
 """Predicted over actual unserved demand, on average over traces (journal/decisions/risk-policy.md)."""
@@ -73,6 +74,7 @@ class HeadroomSizer:
         self._normalize_odds(exposure, units)
         economic_headroom = self.headroom
         self._add_storm_reserve(now, storm, forecast, firm_units)
+        self.headroom += forecast.prior_headroom
         if overflow is not None:
             # A spare unit pays for itself where it is used more often than its price over the overflow's.
             probability = 1 / (self.price_ratio * overflow.price_ratio)
@@ -112,10 +114,11 @@ class HeadroomSizer:
         self._storm_weight = (
             1 - (self.headroom / reserve) ** STORM_WEIGHT_EXPONENT if reserve > self.headroom else 0.0
         )
-        surge = (
-            SURGE_SHARE * min(reserve, MAX_HEADROOM_SHARE * exposed_units) * storm.get_remaining_share(now)
-        )
-        self.headroom = max(self.headroom, math.ceil(reserve + storm.get_confidence() * surge))
+        surge = SURGE_SHARE * min(reserve / forecast.loss_factor, MAX_HEADROOM_SHARE * exposed_units)
+        surge = storm.get_confidence() * (surge * storm.get_remaining_share(now))
+        # The replicas that affinity needs are ready when a storm begins, so they count towards its surge.
+        affinity_reserve = AFFINITY_RESERVE_PER_COLD_LOAD * (forecast.loss_factor - 1) * forecast.replicas
+        self.headroom = max(self.headroom, math.ceil(reserve + max(surge, affinity_reserve)))
         self.fallback_headroom = max(self.fallback_headroom, round(fallback_share * exposed_units))
 
     def _size_by_risk(self, now: float, shortfalls: npt.NDArray[np.float64], forecast: Forecast) -> None:

@@ -13,6 +13,9 @@ PREFILL_RESERVE_PER_CACHED_SHARE = 0.37
 passes on misses the cache, which makes others busy. With 89% cached, that starts at 67% utilization."""
 COLD_LOAD_PER_CACHED_SHARE = 0.3
 """Times cached_token_share, the extra replicas per lost one that prefill its conversations again."""
+AFFINITY_RESERVE_PER_COLD_LOAD = 0.18
+"""Times (loss_factor - 1), the share of the demand that must stay idle after a wave, so that a conversation
+finds room on the replica that has its cache. About 4% at 89% cached (journal/decisions/cache-headroom.md)."""
 
 
 class ReplicaDemand(NamedTuple):

@@ -222,5 +222,8 @@ class Sweeper:
 
     def _record_preemption(self, record: SlotRecord, reason: str) -> None:
         if record.offering.capacity_type == "spot":
-            self._events.append(MarketEvent(self._observer.get_time(), record.offering, "preempted"))
+            has_notice = record.notice_deadline is not None
+            self._events.append(
+                MarketEvent(self._observer.get_time(), record.offering, "preempted", has_notice)
+            )
         self._decisions.record("preempted", reason, record.offering, slot_id=record.slot_id)

@@ -150,7 +150,7 @@ class SimulatedFleet:
                 continue
             is_reclaim = kind == "notice" or machine.termination_cause == "reclaim"
             if is_reclaim and replica.notice_deadline is None:
-                self.events.append(MarketEvent(time, replica.offering, "preempted"))
+                self.events.append(MarketEvent(time, replica.offering, "preempted", kind == "notice"))
                 self.counters["preemptions"] += 1
                 self.has_news = True
             if kind == "notice":

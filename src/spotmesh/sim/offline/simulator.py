@@ -8,7 +8,7 @@ import numpy as np
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.policy import PolicyConfig
-from spotmesh.policy.base import Demand, Overflow, Policy, Snapshot
+from spotmesh.policy.base import Demand, Overflow, Plan, Policy, Snapshot
 from spotmesh.policy.factory import create_policy
 from spotmesh.sim.offline.fleet import SimulatedFleet
 from spotmesh.sim.offline.scoring import Result, score_run
@@ -45,7 +45,7 @@ def simulate_scenario(
     for second in range(-MAX_STARTUP_S, 0):
         fleet.advance_markets(second)
         if second == -MAX_STARTUP_S or fleet.has_news:
-            _run_pass(scenario, policy, fleet, second, None)
+            run_pass(scenario, policy, fleet, second, None)
 
     step_s = max(1, int(scenario.replica.load_time_s / STEPS_PER_LOAD_TIME))
     max_interval_s = scenario.replica.load_time_s / PASSES_PER_LOAD_TIME
@@ -55,7 +55,7 @@ def simulate_scenario(
         fleet.advance_markets(second)
         if fleet.has_news or second - planned_at >= max_interval_s:
             demand = _measure_demand(scenario, load, planned_at, second, generator)
-            _run_pass(scenario, policy, fleet, second, demand)
+            run_pass(scenario, policy, fleet, second, demand)
             planned_at = second
             if report_progress is not None:
                 report_progress(second)
@@ -91,9 +91,9 @@ def _measure_demand(
     )
 
 
-def _run_pass(
+def run_pass(
     scenario: Scenario, policy: Policy, fleet: SimulatedFleet, now: float, demand: Demand | None
-) -> None:
+) -> Plan:
     events, fleet.events, fleet.has_news = fleet.events, [], False
     service, overflow = scenario.service, scenario.overflow
     snapshot = Snapshot(
@@ -106,4 +106,5 @@ def _run_pass(
         prices=fleet.poll_prices(now),
         overflow=Overflow(overflow.max_streams, overflow.price_ratio) if overflow else None,
     )
-    fleet.apply_plan(policy.plan(snapshot), now)
+    fleet.apply_plan(plan := policy.plan(snapshot), now)
+    return plan
