@@ -10,6 +10,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import ServerClient
 from spotmesh.agent.http_engine.messages.token_count import COUNT_PATH, fetch_token_count
 from spotmesh.router.telemetry.usage_collector import UsageCollector
@@ -31,7 +32,7 @@ class CountingEngine(ScriptedEngine):
     async def count_tokens(self, body):
         self.call_count += 1
         await self.is_responsive.wait()
-        return await fetch_token_count(self._client, body)
+        return await fetch_token_count(self._client, body, EngineTraits())
 
 
 @contextlib.asynccontextmanager

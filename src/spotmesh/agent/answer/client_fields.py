@@ -16,6 +16,7 @@ from spotmesh.agent.answer.reviewed_fields import (
     IGNORED_CONTROLS,
     REFUSED_CONTROLS,
     REFUSED_TEMPLATE_ARGUMENTS,
+    REVIEWED_SERVERS,
 )
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.protocol.frames import Start
@@ -32,7 +33,7 @@ def decode_fields(body: bytes) -> JsonObject:
 
 def decode_client_fields(start: Start, traits: EngineTraits) -> JsonObject:
     fields = remove_controls(decode_fields(start.body), traits.allowed_fields)
-    if traits.is_reviewed:
+    if traits.server_name in REVIEWED_SERVERS:
         # The reviewed version ignores any other field, and a later version may read it as a control.
         fields = {
             name: value

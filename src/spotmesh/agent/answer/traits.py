@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 
 @dataclass(frozen=True)
 class EngineTraits:
-    is_reviewed: bool = False
-    """It is one of REVIEWED_SERVERS, so the agent knows every field that its clients need."""
+    server_name: str = ""
+    """Its `owned_by` in /v1/models, if that is one of REVIEWED_SERVERS."""
     allowed_fields: frozenset[str] = frozenset()
     """engine.allowed_fields."""
     continues_messages: bool = False

@@ -120,7 +120,7 @@ class HttpEngine:
         return await self._monitor.detect_work(is_full)
 
     async def count_tokens(self, body: bytes) -> int:
-        return await fetch_token_count(self._client, body)
+        return await fetch_token_count(self._client, body, self.traits)
 
     def estimate_max_prompt_tokens(self, request: Start) -> int:
         return estimate_max_prompt_tokens(request)

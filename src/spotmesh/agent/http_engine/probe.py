@@ -94,7 +94,7 @@ async def probe_server(client: ServerClient) -> EngineTraits:
         client, prompt_fields | SHORT_ANSWER_FIELDS | {"stream_options": COUNTING_OPTIONS}
     )
     default_seed = await _fetch_default_seed(client)
-    server_name = (await _fetch_model(client)).owned_by
+    server_name = str((await _fetch_model(client)).owned_by)
     traits = replace(
         await _probe_stop_strings(client, traits),
         has_timings=plain.has_timings,
@@ -102,7 +102,7 @@ async def probe_server(client: ServerClient) -> EngineTraits:
         has_tokenizer=await _probe_tokenizer(client),
         has_random_seed=default_seed == RANDOM_SEED,
         reasons_by_default=not counted.message.keys().isdisjoint(REASONING_LABELS),
-        is_reviewed=server_name in REVIEWED_SERVERS,
+        server_name=server_name if server_name in REVIEWED_SERVERS else "",
         penalizes_only_output=server_name == "sglang",
     )
     if traits.has_timings:

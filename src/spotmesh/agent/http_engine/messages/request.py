@@ -22,7 +22,9 @@ _TOOL_CHOICES = {"auto": "auto", "any": "required", "none": "none"}
 def translate_request(body: bytes, traits: EngineTraits) -> JsonObject:
     """Raise RequestRejectedError if the request is invalid, or has a part that no chat can express."""
     try:
-        request = msgspec.convert(remove_controls(decode_fields(body)), schema.MessagesRequest)
+        request = msgspec.convert(
+            remove_controls(decode_fields(body), traits.allowed_fields), schema.MessagesRequest
+        )
     except msgspec.ValidationError as error:
         raise RequestRejectedError(400, f"The request body is invalid: {error}") from None
     fields = {name: getattr(request, name) for name in _COPIED_FIELDS}
