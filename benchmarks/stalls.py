@@ -1,7 +1,8 @@
 """Withholds CPU time from one hop after another, and prints what clients saw in each phase.
 
 A scenario's own faults exempt the streams that they touch. These stops do not, like a hypervisor's.
-Needs 4 idle cores and two per worker. docs/reference/performance.md has the results.
+`--replicas 200 --conversations-file FILE` gives the worker the links and requests of coding agents' traffic.
+Needs `ss`, 4 idle cores and two per worker. docs/reference/performance.md has the results.
 """
 
 import argparse
@@ -9,6 +10,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -27,6 +29,17 @@ from spotmesh.sim.records.history import RECORD_FIELDS
 
 PHASE_S = 12
 MAX_GAP_S = 0.25
+AGENT_TRAFFIC = {
+    "lengths": None,
+    "prompt_scale": 1 / 128,
+    "kinds": {"tools": 0.55, "reasoning": 0.35, "text": 0.1},
+    "max_output_tokens": 3000,
+    "answer_limit": 32000,
+    "resuming_share": 1,
+}
+SEGMENT_COUNTERS = ("segs_in", "segs_out", "data_segs_in", "data_segs_out")
+
+_find_pid = re.compile(r"pid=(\d+)").search
 
 
 class Phase(NamedTuple):
@@ -59,12 +72,16 @@ def parse_arguments():
     parser.add_argument("--requests-per-s", type=float, default=200, help="per worker")
     parser.add_argument("--replicas", type=int, default=REPLICAS_PER_WORKER)
     parser.add_argument("--traffic", type=json.loads, default={}, help="JSON with keys of `traffic`")
+    parser.add_argument("--conversations-file", type=Path, help="play it as coding agents' traffic")
     parser.add_argument("--source", type=Path, help="the src directory of another commit")
     return parser.parse_args()
 
 
 def build_scenario(arguments):
     rate = arguments.routers * arguments.workers * arguments.requests_per_s
+    traffic = {"requests_per_s": [[0, rate]], "max_output_tokens": 600}
+    if arguments.conversations_file:
+        traffic |= AGENT_TRAFFIC | {"conversations": str(arguments.conversations_file.resolve(strict=True))}
     return {
         "extends": str(BASE_SCENARIO_FILE),
         "name": "stalls",
@@ -72,7 +89,7 @@ def build_scenario(arguments):
         "service": {"max_replicas": arguments.replicas, "min_regions": 1},
         "clouds": {"aws": {"on_demand_capacity": 1000, "api_burst": 1000}},
         "regions": dict.fromkeys(["gcp-virginia", "azure-virginia"][arguments.routers - 1 :]),
-        "traffic": {"requests_per_s": [[0, rate]], "max_output_tokens": 600, **arguments.traffic},
+        "traffic": traffic | arguments.traffic,
     }
 
 
@@ -102,6 +119,28 @@ def read_cpu_s(pids):
     return Counter(
         {role: sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids[role]) for role in pids}
     )
+
+
+def read_link_segments(pids):
+    """Return the TCP segments of the links between the first router's workers and the replicas."""
+    output = subprocess.run(["ss", "-tinpOH"], capture_output=True, text=True, check=True).stdout
+    sockets = [(int(match[1]), match.string) for match in map(_find_pid, output.splitlines()) if match]
+    replica_addresses = {line.split()[3] for pid, line in sockets if pid in pids["replica"]}
+    counts = Counter()
+    for pid, line in sockets:
+        if pid in pids["worker"] and line.split()[4] in replica_addresses:
+            fields = dict(field.split(":", 1) for field in line.split() if ":" in field)
+            counts.update({name: int(fields.get(name, 0)) for name in SEGMENT_COUNTERS}, links=1)
+    return counts
+
+
+def summarize_costs(cpu_s, segments, request_count):
+    return {
+        "cores": {role: round(value / PHASE_S, 2) for role, value in cpu_s.items()},
+        "worker_ms_per_request": round(1000 * cpu_s["worker"] / request_count, 2),
+        "link_packets_per_request": round((segments["segs_in"] + segments["segs_out"]) / request_count, 1),
+        "frames_in_out": [round(segments[name] / request_count, 1) for name in SEGMENT_COUNTERS[2:]],
+    }
 
 
 def play_phase(phase, pids, end_time, rng):
@@ -137,6 +176,7 @@ def summarize_phase(attempts, start_s):
         "long_gap_share": round(float(np.mean(gaps_s > MAX_GAP_S)), 4),
         "gap_ms": format_ms(gaps_s),
         "ttft_ms": format_ms(due["first_content_s"]),
+        "served_count": max(1, int((is_served & is_first_router).sum())),
         "refusals": int(np.isin(due["status"], (429, 503)).sum()),
         "first_router_percent": [
             round(100 * float(is_first_router[is_served & (seconds == each)].mean())) for each in (0, 1, 2, 9)
@@ -147,7 +187,7 @@ def summarize_phase(attempts, start_s):
 def main():
     arguments = parse_arguments()
     arguments.run_directory.mkdir(parents=True)
-    output_directory, rng, core_counts = arguments.run_directory / "run", random.Random(1), []
+    output_directory, rng = arguments.run_directory / "run", random.Random(1)
     with start_run(arguments, output_directory) as process:
         while not (manifest_file := output_directory / "cluster.json").exists():
             if process.poll() is not None:
@@ -158,16 +198,17 @@ def main():
         with contextlib.suppress(PermissionError):
             # Otherwise a wait for a CPU would lengthen the stops.
             os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        samples = [(read_cpu_s(pids), read_link_segments(pids))]
         for index, phase in enumerate(map(PHASES.get, arguments.phases), 1):
-            earlier_cpu_s = read_cpu_s(pids)
             play_phase(phase, pids.get(phase.role, []), manifest["start_time"] + index * PHASE_S, rng)
-            cpu_s = read_cpu_s(pids) - earlier_cpu_s
-            core_counts.append({role: round(value / PHASE_S, 2) for role, value in cpu_s.items()})
+            samples.append((read_cpu_s(pids), read_link_segments(pids)))
     paths = (output_directory / "clients").glob("*.bin")
     attempts = np.concatenate([np.fromfile(path, RECORD_FIELDS) for path in paths])
     for index, name in enumerate(arguments.phases):
         figures = summarize_phase(attempts, index * PHASE_S)
-        print(json.dumps({"phase": name, **figures, "cores": core_counts[index]}))
+        cpu_s, segments = (after - before for before, after in zip(*samples[index : index + 2], strict=True))
+        costs = summarize_costs(cpu_s, segments, figures.pop("served_count"))
+        print(json.dumps({"phase": name, **figures, **costs, "links": samples[index + 1][1]["links"]}))
     report = json.loads((output_directory / "report.json").read_text())
     print(json.dumps({field: report[field] for field in ("valid", "requests", "bad_by_cause")}))
 
