@@ -51,7 +51,7 @@ class WorkerLink(Link[RouterMessage]):
         elif isinstance(message, Warm):
             self._session.warm_cache(message)
         else:
-            self._session.outbox.flush_interval_s = message.interval_s
+            self._session.outbox.set_flush_interval(message.interval_s, message.max_playout_s)
 
     def _send_count_reply(self, reply: Reply) -> None:
         if self.is_open:

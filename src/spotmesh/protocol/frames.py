@@ -75,6 +75,8 @@ class Cancel(Message, tag=1):
 
 class SetFlushInterval(Message, tag=2):
     interval_s: float
+    max_playout_s: float = 0.0
+    """The longest time for which the worker holds AgentFrame.later_outputs. Those of 0.3.0 ignore them."""
 
 
 class MarkNonResumable(Message, tag=3):
@@ -201,10 +203,27 @@ class AgentFrame(Message):
     status: Status | None
     is_urgent: bool = False
     """The outputs skip the worker's send queue. Only a stream's first outputs may be urgent."""
+    later_outputs: list[dict[int, bytes]] = []
+    """For each of the next flushes, further chunks by stream ID. The transcript describes them too."""
+    held_count: int = 0
+    """Of the next flushes, those for which earlier frames had later_outputs. All before them are due now.
+
+    It applies only if the frame has stream_ids and is not urgent."""
+    next_flush_s: float = 0.0
+    """The time until the first of the next flushes."""
 
 
 encode_entries = msgspec.msgpack.Encoder().encode
 decode_entries = msgspec.msgpack.Decoder(list[bytes]).decode
+
+
+def merge_outputs(earlier: dict[int, bytes], later: dict[int, bytes]) -> dict[int, bytes]:
+    """Concatenate by stream ID. The result is one of the arguments."""
+    if not earlier:
+        return later
+    for stream_id, data in later.items():
+        earlier[stream_id] = earlier.get(stream_id, b"") + data
+    return earlier
 
 
 def format_chunk(data: bytes) -> bytes:

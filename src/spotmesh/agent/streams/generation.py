@@ -121,6 +121,9 @@ class ForwardedGeneration:
             self._record_early_tokens(token_count, source)
         elif source is not None:
             outbox = self._outbox
+            if self._stream_id in outbox.ramping_ids:
+                outbox.add_output(self._stream_id, source)
+                return
             outbox.sources[self._stream_id] = source
             if outbox.flush_handle is None:
                 outbox.schedule_flush()
@@ -147,6 +150,7 @@ class ForwardedGeneration:
         else:
             self._is_batched = True
             gap_s = now + outbox.get_flush_delay_s(now) - self._first_output_at
+            outbox.start_playout(self._stream_id)
             is_urgent = 0 < outbox.flush_interval_s < gap_s
             (outbox.add_urgent_output if is_urgent else outbox.add_output)(self._stream_id, source)
 

@@ -1,15 +1,16 @@
-"""Collects what an agent has for one router worker, and sends it as one frame per flush."""
+"""Collects what an agent has for one router worker, and sends it in at most one frame per flush."""
 
 import asyncio
 import functools
 import math
 import random
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, ReplyTooLargeError
 from spotmesh.agent.engine import OutputSource
 from spotmesh.agent.streams.fragment_queue import Backlog
+from spotmesh.agent.streams.playout import Output, PlayoutSchedule
 from spotmesh.protocol.frames import (
     STATUS_INTERVAL_S,
     AgentFrame,
@@ -25,6 +26,10 @@ from spotmesh.protocol.load import Status
 MIN_STATUS_INTERVAL_S = 0.05
 MAX_SHARED_FRAME_BYTES = 1 << 20
 """A stream whose output does not fit into a frame of this size goes through the backlog."""
+MAX_PLAYOUT_STREAMS = 24
+"""With more on one link, new streams would need a frame at nearly every flush, so no output is held."""
+TIMER_TOLERANCE_S = 0.002
+"""The event loop rounds times to milliseconds, so a flush may run early."""
 
 
 @functools.cache
@@ -39,6 +44,12 @@ def _get_message_size(message: StreamMessage) -> int:
     if isinstance(message, Attached):
         return len(message.output) + len(message.transcript)
     return len(message.body) if isinstance(message, Response) else 0
+
+
+def _take_outputs(sources: Mapping[int, OutputSource | None]) -> Iterator[Output]:
+    for stream_id, source in sources.items():
+        events, entry = source.take_output() if source is not None else (b"", b"")
+        yield stream_id, events and format_chunk(events), entry
 
 
 class Outbox:
@@ -65,9 +76,35 @@ class Outbox:
         self._status_sent_at = 0.0
         self._flush_due_at = math.inf
         """Of the flush that is scheduled, or was scheduled last."""
+        self._playout = PlayoutSchedule()
+        self.ramping_ids = self._playout.ramping_ids
+        """Their outputs must go through add_output()."""
+        self._max_lead = self._lead = 0
+        """What the worker allows, and what the link's number of streams makes useful."""
+
+    def set_flush_interval(self, interval_s: float, max_playout_s: float) -> None:
+        if self.flush_interval_s and (outputs := self._playout.take_all_outputs()):
+            # Their flush numbers belong to the previous interval.
+            self._send_frame(outputs, [], None)
+        self.flush_interval_s = interval_s
+        # Frames that carry a Status as often as heartbeats would cost no additional packet.
+        max_lead_s = min(max_playout_s, STATUS_INTERVAL_S - interval_s) + TIMER_TOLERANCE_S
+        self._max_lead = self._lead = max(0, int(max_lead_s / interval_s)) if interval_s else 0
+
+    def start_playout(self, stream_id: int) -> None:
+        """Call before a stream's first output that need not be urgent."""
+        if self._lead:
+            self.ramping_ids.add(stream_id)
 
     def add_output(self, stream_id: int, source: OutputSource) -> None:
-        self.sources[stream_id] = source
+        # An urgent frame would overtake the schedule.
+        if stream_id in self.ramping_ids and stream_id not in self._urgent_sources:
+            self.sources.pop(stream_id, None)
+            now = time.monotonic()
+            number = self._get_flush_number(now + self.get_flush_delay_s(now))
+            self._playout.add_outputs(_take_outputs({stream_id: source}), number, self._lead)
+        else:
+            self.sources[stream_id] = source
         if self.flush_handle is None:
             self.schedule_flush()
 
@@ -91,11 +128,12 @@ class Outbox:
 
     def send_messages(self, messages: list[StreamMessage]) -> None:
         """Send them now, so that they precede all later output of their stream."""
-        self._send_frame({}, messages, None, is_urgent=True)
+        self._send_frame([], messages, None, is_urgent=True)
 
     def discard_stream(self, stream_id: int) -> None:
         self.sources.pop(stream_id, None)
         self._urgent_sources.pop(stream_id, None)
+        self._playout.discard_stream(stream_id)
         self.backlog.discard_stream(stream_id)
         self._messages = [message for message in self._messages if message.stream_id != stream_id]
 
@@ -110,8 +148,7 @@ class Outbox:
 
     def schedule_flush(self) -> None:
         now = time.monotonic()
-        delay_s = self.get_flush_delay_s(now)
-        self._flush_due_at, self.flush_handle = now + delay_s, self._loop.call_later(delay_s, self.flush)
+        self._set_flush_timer(now, self.get_flush_delay_s(now))
 
     def get_flush_delay_s(self, now: float) -> float:
         """Output that has missed an instant goes at once, so that no wait for a flush adds to a stall."""
@@ -130,41 +167,85 @@ class Outbox:
         """Callbacks that are already scheduled then do nothing."""
         self._is_closed = True
 
-    def flush(self) -> None:
+    def flush(self, *, may_skip: bool = False) -> None:
+        """With may_skip, send no frame while the worker still has output for every stream's next send."""
         if self._is_closed:
             return
         self._send_urgent_frame()
         self.flush_handle = None
-        now = time.monotonic()
-        status = None
+        now, playout = time.monotonic(), self._playout
+        sources, self.sources = self.sources, {}
+        self._lead = self._max_lead if len(sources) <= MAX_PLAYOUT_STREAMS else 0
+        number = self._get_flush_number(now)
+        if not self._lead and playout.is_idle(number):
+            self._send_frame(_take_outputs(sources), self._take_messages(), self._take_due_status(now))
+            return
+        playout.add_outputs(_take_outputs(sources), number, self._lead)
+        next_flush_s = (number + 1) * self.flush_interval_s - _get_flush_phase_s() - now
+        if self.backlog.queues or playout.size > MAX_SHARED_FRAME_BYTES / 2:
+            self._send_frame(playout.take_all_outputs(), self._take_messages(), self._take_due_status(now))
+        elif may_skip and playout.can_skip_flush(number):
+            self._set_flush_timer(now, next_flush_s)
+        else:
+            outputs, held_count, later_outputs = playout.take_frame(number)
+            frame = self._build_frame(outputs, self._take_messages(), self._take_due_status(now))
+            frame.later_outputs, frame.held_count, frame.next_flush_s = (
+                later_outputs,
+                held_count,
+                next_flush_s,
+            )
+            self._send(frame)
+
+    def _set_flush_timer(self, now: float, delay_s: float) -> None:
+        self._flush_due_at = now + delay_s
+        self.flush_handle = self._loop.call_later(delay_s, self._flush_if_needed)
+
+    def _flush_if_needed(self) -> None:
+        self.flush(may_skip=True)
+
+    def _get_flush_number(self, now: float) -> int:
+        """Return that of the latest instant, or 0 without an interval."""
+        interval_s = self.flush_interval_s
+        return int((now + _get_flush_phase_s() + TIMER_TOLERANCE_S) / interval_s) if interval_s else 0
+
+    def _take_messages(self) -> list[StreamMessage]:
+        messages, self._messages = self._messages, []
+        return messages
+
+    def _take_due_status(self, now: float) -> Status | None:
         # A Status is a fifth of a frame's cost at both ends, so only every second flush of 67 ms has one.
         if now - self._status_sent_at >= MIN_STATUS_INTERVAL_S + self.flush_interval_s / 3:
-            status, self._status_sent_at = self._build_status(), now
-        sources, messages = self.sources, self._messages
-        self.sources, self._messages = {}, []
-        self._send_frame(sources, messages, status, is_urgent=False)
+            self._status_sent_at = now
+            return self._build_status()
+        return None
 
     def _send_urgent_frame(self) -> None:
         if self._is_urgent_frame_scheduled and not self._is_closed:
             self._is_urgent_frame_scheduled = False
             self._status_sent_at = time.monotonic()
             sources, self._urgent_sources = self._urgent_sources, {}
-            self._send_frame(sources, [], self._build_status(), is_urgent=True)
+            self._send_frame(_take_outputs(sources), [], self._build_status(), is_urgent=True)
 
     def _send_frame(
         self,
-        sources: Mapping[int, OutputSource | None],
+        stream_outputs: Iterable[Output],
         messages: list[StreamMessage],
         status: Status | None,
         *,
-        is_urgent: bool,
+        is_urgent: bool = False,
     ) -> None:
+        frame = self._build_frame(stream_outputs, messages, status)
+        frame.is_urgent = is_urgent
+        self._send(frame)
+
+    def _build_frame(
+        self, stream_outputs: Iterable[Output], messages: list[StreamMessage], status: Status | None
+    ) -> AgentFrame:
+        """What does not fit goes to the backlog."""
         stream_ids, outputs, entries = [], [], []
         queued_ids = self.backlog.queues
         free_size = MAX_SHARED_FRAME_BYTES if self.accepts_fragments else math.inf
-        for stream_id, source in sources.items():
-            events, entry = source.take_output() if source is not None else (b"", b"")
-            output = events and format_chunk(events)
+        for stream_id, output, entry in stream_outputs:
             if (size := len(output) + len(entry)) > free_size or stream_id in queued_ids:
                 self._queue_frame(
                     stream_id, AgentFrame([stream_id], [output], encode_entries([entry]), [], None)
@@ -181,9 +262,7 @@ class Outbox:
             else:
                 free_size -= size
                 shared_messages.append(message)
-        self._send(
-            AgentFrame(stream_ids, outputs, encode_entries(entries), shared_messages, status, is_urgent)
-        )
+        return AgentFrame(stream_ids, outputs, encode_entries(entries), shared_messages, status)
 
     def _queue_frame(self, stream_id: int, frame: AgentFrame) -> None:
         if self.backlog.add_frame(stream_id, frame) > MAX_REPLY_BYTES:

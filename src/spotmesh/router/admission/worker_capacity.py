@@ -146,7 +146,9 @@ class CapacityModel:
         Contention counts in full, since fewer flushes leave CPU time to the agents and clients that cause it.
         """
         # Agents, clients and the network also pay for each flush, so only a light worker merges nothing.
-        is_light = self._predict_utilization(costs, 0.0) / costs.slowdown < MAX_UTILIZATION / 4
+        # While it merges, one frame serves several flushes, so the prediction is up to a half too low.
+        max_light_share = MAX_UTILIZATION / (8 if self.flush_interval_s else 4)
+        is_light = self._predict_utilization(costs, 0.0) / costs.slowdown < max_light_share
         # Subtracting a step rounds down.
         stall_safe_s = 0.0 if is_light else STALL_SAFE_INTERVAL_S - self._token_interval_s
         # A round of sends should end a time slice before the next begins.

@@ -121,12 +121,15 @@ class Dispatcher:
         if interval_s != self.flush_interval_s:
             self.flush_interval_s = interval_s
             for link in self.links:
-                link.send(SetFlushInterval(interval_s))
+                self._send_flush_interval(link)
+
+    def _send_flush_interval(self, link: ReplicaLink) -> None:
+        link.send(SetFlushInterval(self.flush_interval_s, self.admission.capacity.smooth_interval_s))
 
     def handle_link_ready(self, link: ReplicaLink) -> None:
         self.on_link_ready(link)
         self.links.add(link)
-        link.send(SetFlushInterval(self.flush_interval_s))
+        self._send_flush_interval(link)
         self._update_balancer()
         self.reconnector.handle_dial_result(link.slot_id, link)
 

@@ -4,6 +4,7 @@ A stream's objects leave the CPU's caches between two of its tokens, so the cost
 objects that it touches. In the usual case it touches only the client's socket.
 """
 
+import asyncio
 import itertools
 import time
 from collections.abc import Callable
@@ -29,6 +30,7 @@ from spotmesh.protocol.frames import (
     Start,
     StreamMessage,
     decode_entries,
+    merge_outputs,
 )
 from spotmesh.protocol.ledger import CheckpointBackup
 from spotmesh.protocol.load import Status
@@ -96,6 +98,10 @@ class ReplicaLink(Link[AgentFrame]):
         self._count_callbacks: dict[int, Callable[[Response | Cut], None]] = {}
         self._senders: dict[int, Send] = {}
         self._queued_outputs: dict[int, bytes] = {}
+        self._later_outputs: list[dict[int, bytes]] = []
+        """For the next flushes. The agent sends them in advance, to save frames."""
+        self._playout_timer: asyncio.TimerHandle | None = None
+        self._loop = asyncio.get_running_loop()
         self._fragments: dict[int, bytearray] = {}
         self._is_queued = False
         self._transcripts: list[tuple[list[int], bytes]] = []
@@ -209,6 +215,8 @@ class ReplicaLink(Link[AgentFrame]):
             if (send := get_sender(stream_id)) is None:
                 self._write_output(stream_id, data)
                 continue
+            if not data:
+                continue
             try:
                 sent_size = send(data)
             except OSError as error:
@@ -228,19 +236,49 @@ class ReplicaLink(Link[AgentFrame]):
         self.health.idle_s = 0.0
         self._active_ids.update(frame.stream_ids)
         self._transcripts.append((frame.stream_ids, frame.transcript))
-        outputs, queued = zip(frame.stream_ids, frame.outputs, strict=True), self._queued_outputs
+        outputs = dict(zip(frame.stream_ids, frame.outputs, strict=True))
         if frame.is_urgent:
-            for stream_id, data in outputs:
-                self._write_output(stream_id, queued.pop(stream_id, b"") + data)
-        elif self._is_queued:
-            self._owner.send_queue.record_frame()
-            for stream_id, data in outputs:
-                queued[stream_id] = queued.get(stream_id, b"") + data
+            for stream_id, data in outputs.items():
+                self._write_output(stream_id, self._queued_outputs.pop(stream_id, b"") + data)
         else:
-            self._queued_outputs, self._is_queued = dict(outputs), True
-            self._owner.send_queue.add_sender(self)
+            self._owner.send_queue.record_frame()
+            if self._later_outputs or frame.later_outputs:
+                self._hold_later_outputs(frame)
+            self._queue_outputs(outputs)
         if len(self._transcripts) >= TRANSCRIPT_BATCH_SIZE:
             self.update_transcripts()
+
+    def _queue_outputs(self, outputs: dict[int, bytes]) -> None:
+        self._queued_outputs = merge_outputs(self._queued_outputs, outputs)
+        if not self._is_queued:
+            self._is_queued = True
+            self._owner.send_queue.add_sender(self)
+
+    def _hold_later_outputs(self, frame: AgentFrame) -> None:
+        """The frame's clock replaces this link's, so a worker that is behind does not stay behind."""
+        held = self._later_outputs
+        while len(held) > frame.held_count:
+            self._queued_outputs = merge_outputs(self._queued_outputs, held.pop(0))
+        held[: len(frame.later_outputs)] = [
+            *map(merge_outputs, held, frame.later_outputs),
+            *frame.later_outputs[len(held) :],
+        ]
+        if self._playout_timer is not None:
+            self._playout_timer.cancel()
+        self._set_playout_timer(time.monotonic() + frame.next_flush_s)
+
+    def _set_playout_timer(self, due_at: float) -> None:
+        self._playout_timer = None
+        if self._later_outputs:
+            self._playout_timer = self._loop.call_later(due_at - time.monotonic(), self._play_outputs, due_at)
+
+    def _play_outputs(self, due_at: float) -> None:
+        held, interval_s = self._later_outputs, self._owner.send_queue.flush_interval_s
+        outputs = held.pop(0)
+        while held and (due_at := due_at + interval_s) <= time.monotonic():
+            outputs = merge_outputs(outputs, held.pop(0))
+        self._set_playout_timer(due_at)
+        self._queue_outputs(outputs)
 
     def _write_output(self, stream_id: int, data: bytes, sent_size: int | None = None) -> None:
         if stream := self.streams.get(stream_id):
@@ -280,6 +318,9 @@ class ReplicaLink(Link[AgentFrame]):
         """A stream that goes on has then been given exactly the output that its transcript describes."""
         stream_id = stream.stream_id
         data = self._queued_outputs.pop(stream_id, None)
+        for outputs in self._later_outputs:
+            if stream_id in outputs:
+                data = (data or b"") + outputs.pop(stream_id)
         if stream.state is not State.ENDED:
             if data is not None:
                 stream.write_output(data)

@@ -58,8 +58,8 @@ class SendQueue:
         """Of the previous frame, unless sends have followed it."""
         self._loop = asyncio.get_running_loop()
 
-    def record_frame(self) -> float:
-        """Call for a frame whose sender is already queued. Return the time.
+    def record_frame(self) -> None:
+        """Call for each frame with outputs for this queue.
 
         The time between two frames that are read in a row is the cost of one, with its system call and TLS.
         """
@@ -67,7 +67,6 @@ class SendQueue:
         self._frame_count += 1
         if previous_at is not None:
             self._frame_durations_s.append(self._frame_at - previous_at)
-        return self._frame_at
 
     def add_sender(self, sender: Sender) -> None:
         """Add a sender at most once until its send_chunks() runs.
@@ -75,7 +74,7 @@ class SendQueue:
         After a stall, reading the frames of all links first would add 10 ms or more to the oldest gap. So a
         late sender is served when the next one is added, by which time all of its own frames have merged.
         """
-        now = self.record_frame()
+        now = time.monotonic()
         if (late_sender := self._late_sender) is not None:
             self._late_sender = None
             self._serve_sender(late_sender, now, now, time.thread_time())
