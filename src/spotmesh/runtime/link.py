@@ -12,7 +12,7 @@ import re
 import socket
 import struct
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Generic, TypeVar, cast
 
 import msgspec
@@ -66,6 +66,8 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
         self.closed = asyncio.Event()
         self.silent_interval_count = 0
         self.is_replica_peer = False
+        self.deferred_messages: Sequence[object] = ()
+        """They precede the next message, in its TLS record and packet."""
         self._buffer = bytearray()
         self._has_sent = False
         self._has_received = False
@@ -83,7 +85,9 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
 
     def send(self, message: object) -> None:
         """Queue the message; do nothing if the link is not open."""
-        if self.is_open:
+        if self.deferred_messages:
+            self.send_together([message])
+        elif self.is_open:
             # Encoding after the length prefix saves a copy of a prompt.
             frame = bytearray(_LENGTH.size)
             _encode_into(message, frame, _LENGTH.size)
@@ -94,6 +98,7 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
         """Like send() for each message, but with one TLS record and one system call."""
         if self.is_open:
             frames = bytearray()
+            messages, self.deferred_messages = [*self.deferred_messages, *messages], ()
             for message in messages:
                 start = len(frames)
                 _encode_into(message, frames, start + _LENGTH.size)

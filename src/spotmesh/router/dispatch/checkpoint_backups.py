@@ -17,6 +17,7 @@ from spotmesh.router.replicas.link import ReplicaLink
 IMMEDIATE_LINK_COUNT = 3
 """These many agents get a commit's checkpoint before its marker is sent."""
 BROADCAST_INTERVAL_S = 1.0
+"""A broadcast waits this long for a link's next Start, because a packet of its own costs far more."""
 SETTLING_TIME_S = 1.0
 """After the first agent has answered, the others have this long. One of them may know a later commit."""
 AGENT_TIMEOUT_S = 10.0
@@ -61,8 +62,11 @@ class CheckpointBackups:
         backups = [self._sign(index, item) for index, item in enumerate(checkpoints) if item.position]
         links = [link for link in self._links if link.checkpoint_backups is not None]
         for link in links:
-            for backup in backups if self._sent_checkpoints.get(link) != checkpoints else ():
-                link.send(backup)
+            if link.deferred_messages:
+                link.deferred_messages = ()
+                link.send_together(backups)
+            elif self._sent_checkpoints.get(link) != checkpoints:
+                link.deferred_messages = backups
         self._sent_checkpoints = dict.fromkeys(links, checkpoints)
 
     def _send_to_few_agents(self, shard_index: int, checkpoint: Checkpoint) -> None:
