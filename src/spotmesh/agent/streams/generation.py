@@ -91,6 +91,11 @@ class ForwardedGeneration:
         return self._outbox.flush_interval_s
 
     @property
+    def needs_single_tokens(self) -> bool:
+        """Each call of record_tokens() gets a flush of its own, so that the stream gains its lead."""
+        return not self._is_batched or self._stream_id in self._outbox.ramping_ids
+
+    @property
     def has_token(self) -> bool:
         return self._has_token
 
