@@ -372,13 +372,13 @@ async def test_streams_of_a_replaced_worker_count_until_they_end(tmp_path):
 async def test_router_that_does_not_listen_yet_leaves_its_exclusion_to_the_health_check(tmp_path):
     """HAProxy polls the weight less often, and would keep a "drain" after the router has become ready."""
     supervisor, writer = Supervisor(create_config(tmp_path), "router", None), Mock()
-    supervisor._write_weight(None, writer)
+    supervisor._weight_port.write_weight(None, writer)
     # The worker has begun to listen and has published its weight, but its report is older.
     supervisor._pool.get_weight = lambda: 1.0
     supervisor._pool.reports[0] = Mock(
         unready_reason=NO_REPLICA_REASON, is_listening=False, stream_count=0, ready_replica_count=0
     )
-    supervisor._write_weight(None, writer)
+    supervisor._weight_port.write_weight(None, writer)
     assert [call.args[0] for call in writer.write.call_args_list] == [b"ready up 1%\n", b"ready up 100%\n"]
     await supervisor._store.close()
 

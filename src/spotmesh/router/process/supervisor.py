@@ -2,21 +2,17 @@
 
 import asyncio
 import contextlib
-import hmac
 import logging
-import math
-import os
 import secrets
 import time
 from collections.abc import Iterator
-from functools import partial
 
 import msgspec
 import uvloop
 from aiohttp import web
 from prometheus_client import Metric
 
-from spotmesh.config.base import ConfigError, split_address
+from spotmesh.config.base import split_address
 from spotmesh.config.live import extract_live_settings
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.replicas import REPLICAS_PATH
@@ -25,8 +21,16 @@ from spotmesh.protocol.traffic import TrafficWindow, build_router_status
 from spotmesh.router.auth.key_reloader import KeyGrants
 from spotmesh.router.balancing.cells import CellPlanner
 from spotmesh.router.directory import Directory, DirectoryUpdate
+from spotmesh.router.process.certificate_expiry import CertificateExpiry
+from spotmesh.router.process.controller_links import ControllerLinks
 from spotmesh.router.process.isolation_monitor import UPTIMES_PATH, IsolationMonitor
-from spotmesh.router.process.siblings import claim_address
+from spotmesh.router.process.startup_checks import check_worker_cpus, claim_addresses
+from spotmesh.router.process.weight_port import (
+    DRAIN_ANNOUNCEMENT_S,
+    SUCCESSOR_POLL_INTERVAL_S,
+    WeightPort,
+    is_listening,
+)
 from spotmesh.router.process.worker_pool import WorkerPool
 from spotmesh.router.telemetry.counters import Counters
 from spotmesh.router.telemetry.messages import (
@@ -39,47 +43,17 @@ from spotmesh.router.telemetry.metrics import collect_router_metrics
 from spotmesh.router.telemetry.request_log import RequestLog
 from spotmesh.router.telemetry.summary import DRAINING_REASON, RouterSummary
 from spotmesh.router.telemetry.usage_collector import UsageCollector
-from spotmesh.runtime.admin import read_chain_expiry_time, read_expiry_times, serve_admin
-from spotmesh.runtime.credentials import create_tls_context, load_credentials
-from spotmesh.runtime.link import Link, TrackedLink, maintain_link
+from spotmesh.runtime.admin import serve_admin
+from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.process import LoopFactory
 from spotmesh.runtime.reload import register_reloader
-from spotmesh.runtime.sockets import explain_listen_error
 from spotmesh.store.applied_config import CONFIGURATION_PATH, ConfigFollower
 from spotmesh.store.factory import open_store
 
 REPORT_INTERVAL_S = 1.0
-SUCCESSOR_POLL_INTERVAL_S = 0.2
 DEPENDENCY_INTERVAL_S = 0.2
-DRAIN_ANNOUNCEMENT_S = 1.0
-"""Two of HAProxy's agent-checks. Closing a listener resets the connections that are not accepted yet, so the
-workers listen for this long after weight_port has begun to answer "drain"."""
-EXPIRED_REASON = "a certificate of the client port has expired; replace it and send the router SIGHUP"
-EXPIRED_ANCESTOR_WARNING = "the client port's chain has an expired certificate, which some clients may need"
 
 logger = logging.getLogger(__name__)
-
-
-class _ControllerLink(TrackedLink[None]):
-    decoder = msgspec.msgpack.Decoder(None)
-
-    def __init__(self, open_links: set[Link[None]], heard_at: dict[str, float], name: str) -> None:
-        super().__init__(open_links)
-        self._heard_at = heard_at
-        self._name = name
-
-    def data_received(self, data: bytes) -> None:
-        self._heard_at[self._name] = time.monotonic()
-        super().data_received(data)
-
-
-async def _is_listening(host: str, port: int) -> bool:
-    try:
-        _, writer = await asyncio.open_connection(host, port)
-    except OSError:
-        return False
-    writer.close()
-    return True
 
 
 class Supervisor:
@@ -100,22 +74,25 @@ class Supervisor:
         self._changes: dict[type, SupervisorMessage] = {}
         """Since this process's start. A worker that is starting gets them when its link opens."""
         self._monitor = IsolationMonitor(config, name, time.monotonic, self._pool.broadcast)
-        self._controller_links: set[Link[None]] = set()
-        self._controllers_heard_at: dict[str, float] = {}
+        self._controller_links = ControllerLinks(self._credentials)
+        self._weight_port = WeightPort(
+            self._pool, self._draining, lambda: self._summarize().get_outage_reason()
+        )
         self._all_counters = Counters()
         self._recent_counters = Counters()
         self._instance_id = secrets.token_hex(8)
         self._traffic = TrafficWindow()
         self._request_log = RequestLog(name)
         self._usage = UsageCollector(config.usage_records, name) if config.usage_records else None
-        self._certificate_expires_at = self._first_expiry_at = math.inf
-        """When verifying clients fail, and when any certificate in the client port's file expires."""
+        self._certificate_expiry = CertificateExpiry(self._router.tls)
 
     async def run(self) -> None:
         """Serve until cancelled, then wait for the workers to finish their streams."""
         with contextlib.ExitStack() as stack:
-            self._check_listener(stack)
-            self._check_worker_cpus()
+            self._certificate_expiry.read_files()
+            register_reloader(self, Supervisor._reload_certificates)
+            claim_addresses(self._config, self._name, self._credentials.cluster_token, stack)
+            check_worker_cpus(self._config, self._name)
             if self._usage:
                 stack.enter_context(self._usage.run_in_thread(self._router.worker_count))
             await self._run_tasks()
@@ -130,10 +107,7 @@ class Supervisor:
             background.append(tasks.create_task(self._track_dependencies()))
             background.append(tasks.create_task(self._key_grants.follow_file(self._pool.broadcast)))
             for name, controller in self._config.controllers.items():
-                create_link = partial(
-                    _ControllerLink, self._controller_links, self._controllers_heard_at, name
-                )
-                link = maintain_link(controller.address, self._credentials, create_link)
+                link = self._controller_links.maintain_link(name, controller.address)
                 polling = self._directory.follow_controller(controller.admin_address, self._config.security)
                 background += [tasks.create_task(link), tasks.create_task(polling)]
             workers = tasks.create_task(self._pool.run())
@@ -158,7 +132,7 @@ class Supervisor:
 
     def _reload_certificates(self) -> None:
         self._broadcast_change(ReloadCertificates())
-        self._read_expiry_times()
+        self._certificate_expiry.read_files()
 
     def _broadcast_change(self, message: SupervisorMessage) -> None:
         self._changes[type(message)] = message
@@ -206,78 +180,16 @@ class Supervisor:
                 )
             )
             if (port := self._router.weight_port) is not None:
-                await self._serve_weight(stack, split_address(self._router.address)[0], port)
+                await self._weight_port.serve(stack, split_address(self._router.address)[0], port)
             await self._draining.wait()
             while not await self._has_successor():
                 await asyncio.sleep(SUCCESSOR_POLL_INTERVAL_S)
-
-    async def _serve_weight(self, stack: contextlib.AsyncExitStack, host: str, port: int) -> None:
-        """Return at the drain. A copy that starts or drains leaves the port to another copy, if there is one.
-
-        Its "drain" would otherwise take that copy out of the load balancer too.
-        """
-
-        async def start_server() -> asyncio.Server:
-            with explain_listen_error(f"{host}:{port}"):
-                server = await asyncio.start_server(self._write_weight, host, port, reuse_port=True)
-            stack.callback(server.close)
-            return server
-
-        while self._summarize().get_outage_reason() and await _is_listening(host, port):
-            await asyncio.sleep(SUCCESSOR_POLL_INTERVAL_S)
-        server = await start_server()
-        await self._draining.wait()
-        server.close()
-        if not await _is_listening(host, port):
-            await start_server()
 
     async def _has_successor(self) -> bool:
         """A draining worker has closed its listener, so only another router can accept a connection."""
         if any(report.unready_reason != DRAINING_REASON for report in self._pool.reports.values()):
             return False
-        return await _is_listening(*split_address(self._router.address))
-
-    def _write_weight(self, _: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        """Answer HAProxy's agent-check.
-
-        Until a worker listens, the health check excludes this router. A "drain" would outlast its start.
-        """
-        is_listening = any(report.is_listening for report in self._pool.reports.values())
-        if self._draining.is_set() or (is_listening and self._summarize().get_outage_reason()):
-            writer.write(b"drain\n")
-        else:
-            writer.write(b"ready up %d%%\n" % max(1, round(100 * self._pool.get_weight())))
-        writer.close()
-
-    def _read_expiry_times(self) -> None:
-        if self._router.tls:
-            create_tls_context(self._router.tls, is_server=True)
-            self._certificate_expires_at = read_chain_expiry_time(self._router.tls.certificate_file)
-            self._first_expiry_at = min(read_expiry_times(self._router.tls.certificate_file))
-
-    def _check_listener(self, stack: contextlib.ExitStack) -> None:
-        """Fail here, with the cause, instead of in every worker."""
-        self._read_expiry_times()
-        register_reloader(self, Supervisor._reload_certificates)
-        service_id = hmac.digest(self._credentials.cluster_token, self._config.name.encode(), "sha256")[
-            :4
-        ].hex()
-        addresses = [self._router.address, self._router.admin_address]
-        if self._router.weight_port is not None:
-            addresses.append(f"{self._router.address.rpartition(':')[0]}:{self._router.weight_port}")
-        for address in addresses:
-            with explain_listen_error(address):
-                stack.enter_context(claim_address(address, service_id))
-
-    def _check_worker_cpus(self) -> None:
-        """Try each CPU, because a worker may use one outside this process's own affinity."""
-        for cpu in self._router.worker_cpus:
-            own_cpus = os.sched_getaffinity(0)
-            try:
-                os.sched_setaffinity(0, {cpu})
-            except OSError:
-                raise ConfigError(f"routers.{self._name}.worker_cpus: CPU {cpu} is not available") from None
-            os.sched_setaffinity(0, own_cpus)
+        return await is_listening(*split_address(self._router.address))
 
     def _get_initial_messages(self) -> Iterator[SupervisorMessage]:
         """A worker listens only after the directory has arrived, and so has all keys by then."""
@@ -316,36 +228,27 @@ class Supervisor:
             report = self._summarize().build_demand_report(
                 counters, time.monotonic() - started_at, self._instance_id, self._directory.has_recent_entries
             )
-            certificate_error = EXPIRED_REASON if self._is_certificate_expired() else None
             report = msgspec.structs.replace(
                 report,
-                certificate_error=certificate_error,
+                certificate_error=self._certificate_expiry.get_error(),
                 warnings=self._list_warnings(),
-                controller_silences_s={
-                    name: time.monotonic() - at for name, at in self._controllers_heard_at.items()
-                },
+                controller_silences_s=self._controller_links.measure_silences_s(),
             )
             self._traffic.add_report(report, time.monotonic())
-            for link in self._controller_links:
-                link.send(report)
+            self._controller_links.send_report(report)
 
     def _summarize(self) -> RouterSummary:
         summary = RouterSummary(self._config, self._name, self._pool.reports.values())
         summary.open_stream_count += self._pool.count_retired_streams()
         return summary
 
-    def _is_certificate_expired(self) -> bool:
-        """This does not fail /readyz: a balancer that verifies no certificate would drop every router."""
-        return time.time() > self._certificate_expires_at
-
     def _list_file_errors(self) -> list[str]:
         usage_error = self._usage.get_error() if self._usage else None
         return [*self._key_grants.errors[:1], *filter(None, [usage_error])]
 
     def _list_warnings(self) -> list[str]:
-        has_expired_ancestor = self._first_expiry_at < time.time() <= self._certificate_expires_at
-        warnings = [*self._list_file_errors(), *filter(None, [self._follower.error])]
-        return warnings + [EXPIRED_ANCESTOR_WARNING] * has_expired_ancestor
+        warnings = [self._follower.error, self._certificate_expiry.get_warning()]
+        return [*self._list_file_errors(), *filter(None, warnings)]
 
     def _get_unready_reason(self) -> str | None:
         return DRAINING_REASON if self._draining.is_set() else self._summarize().get_unready_reason()
@@ -354,7 +257,7 @@ class Supervisor:
         return build_router_status(self._router.region, [self._traffic])
 
     def _get_degraded_reasons(self) -> list[str]:
-        errors = [*self._list_file_errors(), *[EXPIRED_REASON] * self._is_certificate_expired()]
+        errors = [*self._list_file_errors(), *filter(None, [self._certificate_expiry.get_error()])]
         reasons = self._summarize().get_degraded_reasons(self._build_router_status().traffic)
         return reasons + [f"router {self._name}: {error}" for error in errors]
 
