@@ -17,7 +17,7 @@ A restored store equals one that stopped earlier, so the evidence must come from
 | Fence at the start's time, without the 60 s | It would miss IDs from a client whose clock is ahead, which the ledger accepts. |
 | Fence an empty store too | A new service would refuse clients whose clocks are behind, which was known-16. |
 
-Agents get the checkpoint from routers, not through the controller, whose copy would be 2 s older. Three agents get it before the markers leave, and all within a second.
+Agents get the checkpoint from routers, not through the controller, whose copy would be 2 s older. Three agents get it before the markers leave, and all within two seconds.
 It is signed with the admin token, because an unsigned one would let any replica halt the ledger. A worker passes on only heads that an active server reported.
 Otherwise a new worker would read a restored head from a standby, and then vouch for it.
 
