@@ -39,4 +39,24 @@ That run showed one mistake: a standby took over right after the stall, probably
 
 ## Costs
 
-Soft claims are per server, so duplicates on two sides of a cut are both generated. A forwarded commit takes about four store calls. Its latency was not measured separately.
+A forwarded commit takes about four store calls. Its latency was not measured separately.
+
+## Claims across the cut
+
+At first, soft claims were per server. Duplicates on two sides of a cut both streamed, and the later one ended with an error: 130 streams in one run of 99,000 requests with 3% duplicates.
+Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| The writer publishes its claims, and a standby judges locally | No delay. But it sends the majority's whole traffic through the store again, and misses a duplicate within the lag. |
+| A standby sends all its open claims in each message | No acknowledgements. At a quarter of 200,000 streams, that is over 1 MB ten times a second. |
+| Forward claims, but keep the 0.4 s wait for the verdict | The duplicate stops early, but has begun to stream. |
+| A standby sends the unacknowledged changes, the writer replies under a second key, and output waits for that | Chosen. It costs nothing without a cut. |
+
+The price is the first token's time behind a standby, which now includes four store calls. The wait ends at what the TTFT target leaves after the engine's own time.
+A random test with lost and delayed messages found two leaks in my first version: a claim repeated after its release, and an old message that reached a new writer.
+
+A claim also ended when a worker's previous link closed, although its new link had repeated it. Now only the last holder's release ends it.
+
+**What remains.** A claim must end when its holder falls silent, or a dead router would block its IDs for ever. A silent holder cannot be told from a dead one, and its client may still reconnect.
+So a duplicate that arrives in that gap can stream beside the original. The log still lets only one complete.

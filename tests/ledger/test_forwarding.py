@@ -63,6 +63,32 @@ async def test_id_that_is_sent_on_both_sides_is_granted_once(clients):
         assert Verdict.UNAVAILABLE not in verdicts
 
 
+async def wait_for_claim(client, request_id):
+    async def try_claim():
+        return (await claim_id(client, request_id))[0] is Verdict.GRANTED
+
+    await wait_until(try_claim)
+
+
+@pytest.mark.parametrize("holder_index", [0, 2], ids=["near", "far"])
+async def test_claim_deters_a_duplicate_on_the_other_side_until_its_release(
+    clients, monkeypatch, holder_index
+):
+    monkeypatch.setattr("spotmesh.ledger.forwarded_claims.STANDBY_TIMEOUT_S", 10**6)
+    holder, other_client = clients[holder_index], clients[2 - holder_index]
+    verdict, token = await claim_id(holder, b"id")
+    assert (verdict, (await claim_id(other_client, b"id"))[0]) == (Verdict.GRANTED, Verdict.IN_PROGRESS)
+    holder.release(make_key(b"id"), token)
+    await wait_for_claim(other_client, b"id")
+
+
+async def test_claims_of_a_stopped_standby_end(deployment, clients, monkeypatch):
+    monkeypatch.setattr("spotmesh.ledger.forwarded_claims.STANDBY_TIMEOUT_S", 0.3)
+    assert (await claim_id(clients[2], b"id"))[0] is Verdict.GRANTED
+    await deployment.stop("s0-1")
+    await wait_for_claim(clients[0], b"id")
+
+
 async def test_forwarded_revocation_frees_the_id(clients):
     near_client, _, far_client = clients
     verdict = asyncio.Future()

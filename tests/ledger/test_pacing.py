@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from spotmesh.ledger import timing
+from spotmesh.ledger.claims import ClaimTable
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.timing import compute_request_interval_ms
 from spotmesh.protocol.ledger import Checkpoint, Request, Verdict, Verdicts
@@ -32,7 +33,7 @@ async def test_linked_worker_adopts_the_interval_when_others_join(deployment, mo
 
 
 def test_verdicts_of_both_kinds_and_the_acknowledgement_share_one_write():
-    session, writes, checkpoint = Session({}, lambda _: None), [], Checkpoint(0, 1, 2)
+    session, writes, checkpoint = Session(ClaimTable(), lambda _: None), [], Checkpoint(0, 1, 2)
     session.is_open, session._write_frame = True, writes.append
     session.handle_message(Request(Checkpoint(), True, confirmations=[1], confirmation_count=1))
     session.confirmations.clear()

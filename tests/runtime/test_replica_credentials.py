@@ -11,6 +11,7 @@ import pytest
 from spotmesh.agent.links import WorkerLink
 from spotmesh.config.security import SecurityConfig
 from spotmesh.controller.observation.links import ReportLink
+from spotmesh.ledger.claims import ClaimTable
 from spotmesh.ledger.session import Session
 from spotmesh.protocol.control import AgentReport, DemandReport
 from spotmesh.runtime.admin import AdminError, call_admin, serve_admin
@@ -60,7 +61,9 @@ async def is_accepted(directory, link, kind, *messages):
 
 
 @pytest.mark.parametrize("kind", ["node", "replica"])
-@pytest.mark.parametrize("create_link", [lambda: Session({}, MagicMock()), lambda: WorkerLink(MagicMock())])
+@pytest.mark.parametrize(
+    "create_link", [lambda: Session(ClaimTable(), MagicMock()), lambda: WorkerLink(MagicMock())]
+)
 async def test_ledgers_and_agents_refuse_a_replica(tmp_path, create_link, kind):
     assert await is_accepted(tmp_path, create_link(), kind) == (kind == "node")
 

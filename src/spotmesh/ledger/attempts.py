@@ -3,11 +3,12 @@
 import collections
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
+from spotmesh.ledger.claims import ClaimTable
 from spotmesh.ledger.format import NEEDS_CONFIRMATION, TOKEN, Records, build_records
 from spotmesh.ledger.log import RequestLog, join_tokens
 from spotmesh.ledger.session import Session
@@ -18,6 +19,8 @@ from spotmesh.protocol.ledger import REVOCATION_BIT, Checkpoint, Verdict
 _GRANTED, _IN_PROGRESS, _UNAVAILABLE, _PENDING = map(
     int, (Verdict.GRANTED, Verdict.IN_PROGRESS, Verdict.UNAVAILABLE, Verdict.PENDING)
 )
+
+GetVerdict = Callable[[int, bytes], Verdict]
 
 
 class AttemptBatch:
@@ -51,13 +54,25 @@ def _omit_verdict(tokens: list[int], codes: bytes, omitted_code: int) -> tuple[l
 
 def _acquire_claims(session: Session, keys: dict[int, bytes], codes: bytes) -> bytes:
     """Return codes, with each UNAVAILABLE replaced by the outcome of its soft claim."""
-    acquire_claim = session.acquire_claim
+    acquire_claim = session.holder.acquire_claim
     return bytes(
         [
             code if code != _UNAVAILABLE else _GRANTED if acquire_claim(*attempt) else _IN_PROGRESS
             for attempt, code in zip(keys.items(), codes, strict=True)
         ]
     )
+
+
+def _apply_writer_verdicts(
+    session: Session, keys: dict[int, bytes], codes: bytes, get_verdict: GetVerdict
+) -> bytes:
+    """Return codes, with each claim that this standby has granted replaced by the writer's verdict."""
+    verdicts = {
+        token: get_verdict(token, key) if code == _GRANTED else code
+        for (token, key), code in zip(keys.items(), codes, strict=True)
+    }
+    session.holder.release_claims(token for token, code in verdicts.items() if code == _IN_PROGRESS)
+    return bytes(verdicts.values())
 
 
 def _count_verdicts(counts: collections.Counter[int], verdicts: bytes) -> None:
@@ -69,7 +84,7 @@ class OpenAttempts:
 
     def __init__(self, log: RequestLog) -> None:
         self.sessions: set[Session] = set()
-        self.claim_owners: dict[bytes, int] = {}
+        self.claims = ClaimTable()
         self.claim_counts: collections.Counter[int] = collections.Counter()
         self.commit_counts: collections.Counter[int] = collections.Counter()
         self._log = log
@@ -131,10 +146,15 @@ class OpenAttempts:
                 session.queue_verdicts(True, tokens, codes)
         _count_verdicts(self.commit_counts, verdicts[batch.records[:, TOKEN] < REVOCATION_BIT].tobytes())
 
-    def answer_claims(self, batch: AttemptBatch, log_verdicts: NDArray[np.uint8]) -> None:
+    def answer_claims(
+        self, batch: AttemptBatch, log_verdicts: NDArray[np.uint8], get_writer_verdict: GetVerdict | None
+    ) -> None:
         replies = []
         for session, keys, codes in batch.split_verdicts(log_verdicts):
-            tokens, verdicts = _omit_verdict(list(keys), _acquire_claims(session, keys, codes), _PENDING)
+            claim_codes = _acquire_claims(session, keys, codes)
+            if get_writer_verdict:
+                claim_codes = _apply_writer_verdicts(session, keys, claim_codes, get_writer_verdict)
+            tokens, verdicts = _omit_verdict(list(keys), claim_codes, _PENDING)
             pending_tokens = keys.keys() - tokens if len(tokens) < len(keys) else ()
             session.unanswered_claims = {token: keys[token] for token in pending_tokens}
             if tokens:

@@ -66,6 +66,10 @@ class LedgerClient:
         """Whether a server commits for the shard of key, or for every shard. False during a failover."""
         return all(shard.is_responsive for shard in ([self._get_shard(key)] if key else self._owners))
 
+    def is_forwarded(self, key: RequestKey) -> bool:
+        """Whether a standby serves the shard of key. Its verdict on a claim takes four store calls."""
+        return self._get_shard(key).is_forwarded
+
     @property
     def has_pending_revocations(self) -> bool:
         """Whether an exit now could leave a commit neither revoked nor confirmed."""

@@ -12,18 +12,28 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 import numpy as np
 
 from spotmesh.ledger.attempts import OpenAttempts
-from spotmesh.ledger.format import COLUMNS, FORWARDED_KEY_PREFIX, MAX_BATCH_RECORDS, Records, build_records
+from spotmesh.ledger.claims import ClaimTable
+from spotmesh.ledger.format import (
+    CLAIM_REPLY_KEY_PREFIX,
+    COLUMNS,
+    FORWARDED_KEY_PREFIX,
+    MAX_BATCH_RECORDS,
+    Records,
+    build_records,
+)
+from spotmesh.ledger.forwarded_claims import ClaimChanges, ClaimReply, ClaimSender, StandbyClaims
 from spotmesh.ledger.log import RequestLog
 from spotmesh.protocol.ledger import DIGEST_BYTES, Token, make_revocation
-from spotmesh.store.base import Compare, Delete, Put, Store, StoreUnavailableError, get_prefix_end
+from spotmesh.store.base import Compare, Delete, Put, Store, StoreUnavailableError, get_prefix_end, read_value
 
 INTERVAL_S = 0.1
+REPLY_INTERVAL_S = 0.05
 PROBE_INTERVAL_S = 0.5
 PROBE_TIMEOUT_S = 2.0
 PROBE_STORE_CALL_COUNT = 4
@@ -40,9 +50,24 @@ class _Message(msgspec.Struct, array_like=True):
     log_time_ms: int
     records: bytes
     confirmations: list[Token]
+    claim_changes: ClaimChanges
 
 
 _decode_message = msgspec.msgpack.Decoder(_Message).decode
+_decode_reply = msgspec.msgpack.Decoder(ClaimReply).decode
+
+
+async def _repeat_step(step: Callable[[], Awaitable[None]], interval_s: float) -> None:
+    """The interval includes the step, whose store call may be longer. Requests wait for several in turn."""
+    while True:
+        start_time = time.monotonic()
+        with contextlib.suppress(StoreUnavailableError):
+            await step()
+        await asyncio.sleep(start_time + interval_s - time.monotonic())
+
+
+def _get_reply_key(message_key: str) -> str:
+    return CLAIM_REPLY_KEY_PREFIX + message_key.removeprefix(FORWARDED_KEY_PREFIX)
 
 
 class Forwarder:
@@ -57,6 +82,8 @@ class Forwarder:
         """Another writer is known to be alive, so even a majority of workers is served by forwarding."""
         self._store = store
         self._key = FORWARDED_KEY_PREFIX + name
+        self._reply_key = CLAIM_REPLY_KEY_PREFIX + name
+        self.claims = ClaimSender(attempts.claims)
         self._log = log
         self._attempts = attempts
         self._probe: Records | None = None
@@ -79,14 +106,26 @@ class Forwarder:
             not self._log.is_writer and now - self._served_time < PROBE_INTERVAL_S + 2 * timeout_s
         )
 
-    async def run(self, is_needed: Callable[[], bool]) -> None:
-        while True:
-            await asyncio.sleep(INTERVAL_S)
+    async def run(self, is_needed: Callable[[], bool], on_reply: Callable[[], None]) -> None:
+        async def send_if_needed() -> None:
             if self._probe is None and time.monotonic() - self._served_time > PROBE_INTERVAL_S:
                 key, token = make_revocation(secrets.token_bytes(DIGEST_BYTES), 1 + secrets.randbits(61))
                 self._probe = build_records([key], [token])
-            if is_needed() and (self._probe is not None or self._attempts.has_writes()):
+            if is_needed() and (
+                self._probe is not None or self._attempts.has_writes() or self.claims.has_changes
+            ):
                 await self._send_message()
+
+        async def read_reply() -> None:
+            is_due = is_needed() and self.claims.is_awaiting_reply
+            if is_due and (value := await read_value(self._store, self._reply_key)):
+                with contextlib.suppress(msgspec.DecodeError):
+                    self.claims.apply_reply(_decode_reply(value))
+                on_reply()
+
+        await asyncio.gather(
+            _repeat_step(send_if_needed, INTERVAL_S), _repeat_step(read_reply, REPLY_INTERVAL_S)
+        )
 
     async def _send_message(self) -> None:
         probe, records = self._probe, self._attempts.select_commits(MAX_FORWARDED_RECORDS - 1).records
@@ -95,6 +134,7 @@ class Forwarder:
             self._log.get_log_time_ms(),
             (records if probe is None else np.concatenate([probe, records])).astype(_WORD).tobytes(),
             confirmations[:MAX_BATCH_RECORDS],
+            self.claims.build_changes(),
         )
         try:
             await self._store.commit([], [Put(self._key, msgspec.msgpack.encode(message))])
@@ -109,9 +149,14 @@ class Forwarder:
 class ForwardedCommits:
     """The writer's side."""
 
-    def __init__(self, store: Store, log: RequestLog) -> None:
+    def __init__(self, store: Store, log: RequestLog, claims: ClaimTable) -> None:
         self._store = store
         self._log = log
+        self._claims = claims
+        self._standbys: dict[str, StandbyClaims] = {}
+        self._unsent_replies: dict[str, ClaimReply] = {}
+        """Both are by the key of the standby's messages."""
+        self._has_replies = asyncio.Event()
         self._values: dict[str, bytes] = {}
         self._messages: dict[str, _Message] = {}
 
@@ -128,11 +173,33 @@ class ForwardedCommits:
         return np.concatenate([build_records([], []), *parts]), [item.confirmations for item in messages]
 
     async def run(self, is_needed: Callable[[], bool], on_message: Callable[[], None]) -> None:
-        while True:
-            await asyncio.sleep(INTERVAL_S)
+        async def read_if_needed() -> None:
+            self._drop_standbys(time.monotonic() if is_needed() else math.inf)
             if is_needed():
-                with contextlib.suppress(StoreUnavailableError):
-                    await self._read_messages(on_message)
+                await self._read_messages(on_message)
+
+        await asyncio.gather(_repeat_step(read_if_needed, INTERVAL_S), _repeat_step(self._send_replies, 0))
+
+    def _drop_standbys(self, now: float) -> None:
+        for key in [key for key, standby in self._standbys.items() if standby.deadline <= now]:
+            self._standbys.pop(key).holder.release_all_claims()
+
+    def _judge_claims(self, key: str, changes: ClaimChanges) -> None:
+        if (standby := self._standbys.get(key)) is None or standby.sender_id != changes.sender_id:
+            if standby:
+                standby.holder.release_all_claims()
+            standby = self._standbys[key] = StandbyClaims(self._claims, changes.sender_id)
+        if reply := standby.apply_changes(changes, time.monotonic()):
+            self._unsent_replies[key] = reply
+            self._has_replies.set()
+
+    async def _send_replies(self) -> None:
+        """A standby repeats the changes whose reply is lost."""
+        await self._has_replies.wait()
+        self._has_replies.clear()
+        replies, self._unsent_replies = self._unsent_replies, {}
+        writes = [Put(_get_reply_key(key), msgspec.msgpack.encode(reply)) for key, reply in replies.items()]
+        await self._store.commit([], writes)
 
     async def _read_messages(self, on_message: Callable[[], None]) -> None:
         result = await self._store.read_range(FORWARDED_KEY_PREFIX, get_prefix_end(FORWARDED_KEY_PREFIX))
@@ -144,9 +211,10 @@ class ForwardedCommits:
                 logger.warning("deleting %s from the store: %s", key, error)
                 message = None
             if message is None or not self._is_current(message):
-                await self._store.commit([Compare(key, value)], [Delete(key)])
+                await self._store.commit([Compare(key, value)], [Delete(key), Delete(_get_reply_key(key))])
             elif value != previous_values.get(key):
                 self._messages[key] = message
+                self._judge_claims(key, message.claim_changes)
                 on_message()
 
     def _is_current(self, message: _Message) -> bool:

@@ -41,7 +41,7 @@ def collect_metrics(service: LedgerService) -> Iterator[Metric]:
         ("log_position", "Position of the last applied batch.", log.head.position),
         ("retained_batches", "Batches in the store.", len(log.batches)),
         ("watermark_timestamp_seconds", "Older UUIDv7 IDs are refused.", log.head.watermark_ms / 1000),
-        ("open_claims", "Soft claims held.", len(service.attempts.claim_owners)),
+        ("open_claims", "Soft claims held.", len(service.attempts.claims.tokens)),
         ("pending_commits", "Commits that await an append.", pending_commit_count),
         ("forwarding", "1 while this standby forwards commits to the writer.", service.forwarder.is_served),
         ("worker_links", "Open links from router workers.", len(service.sessions)),

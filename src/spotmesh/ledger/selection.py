@@ -130,6 +130,10 @@ class ServerSelection(abc.ABC):
         self._last_active_tick = 0
         self._last_tick_without_alternative = 0
 
+    @property
+    def is_forwarded(self) -> bool:
+        return self._selected is not None and self._selected.is_forwarding
+
     @abc.abstractmethod
     def handle_verdicts(self, link: ServerLink, message: Verdicts) -> None: ...
 

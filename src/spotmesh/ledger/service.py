@@ -69,7 +69,7 @@ class LedgerService:
         self.attempts = OpenAttempts(log)
         self.sessions = self.attempts.sessions
         self.forwarder = Forwarder(store, name, log, self.attempts)
-        self._forwarded = ForwardedCommits(store, log)
+        self._forwarded = ForwardedCommits(store, log, self.attempts.claims)
         self._baseline_conflict_count = 0
         self.takeover_count = 0
         self.is_seal_requested = False
@@ -81,14 +81,14 @@ class LedgerService:
         self._reply_throttle = Throttle(self._answer_workers, 0)
 
     def create_session(self) -> Session:
-        return Session(self.attempts.claim_owners, self._handle_session_change)
+        return Session(self.attempts.claims, self._handle_session_change)
 
     async def run(self, importer: Importer | None) -> None:
         """Serve until cancelled, once importer has finished."""
         tasks = [
             asyncio.create_task(self._monitor_state()),
             asyncio.create_task(self._cold_start.run()),
-            asyncio.create_task(self.forwarder.run(self._should_forward)),
+            asyncio.create_task(self.forwarder.run(self._should_forward, self._reply_throttle.schedule)),
             asyncio.create_task(self._forwarded.run(self._should_accept_forwarded, self._has_work.set)),
         ]
         try:
@@ -271,7 +271,8 @@ class LedgerService:
             self.attempts.update_router_clocks()
             verdicts = self.attempts.judge_batch(batch)
             self._update_state()
-            self.attempts.answer_claims(batch, verdicts)
+            get_writer_verdict = None if self.log.is_writer else self.forwarder.claims.get_verdict
+            self.attempts.answer_claims(batch, verdicts, get_writer_verdict)
         self.attempts.send_verdicts()
 
     def _handle_session_change(self, session: Session) -> None:

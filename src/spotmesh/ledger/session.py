@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from spotmesh.ledger.claims import ClaimHolder, ClaimTable
 from spotmesh.ledger.timing import LINK_TIMEOUT_TICKS, TICK_S
 from spotmesh.protocol.ledger import PROTOCOL_VERSION, Checkpoint, Request, Verdict, Verdicts
 from spotmesh.runtime.link import Link
@@ -21,8 +22,7 @@ class Session(Link[Request]):
     heartbeat_interval_s = TICK_S
     max_silent_intervals = LINK_TIMEOUT_TICKS
 
-    def __init__(self, claim_owners: dict[bytes, int], on_change: Callable[["Session"], None]) -> None:
-        """claim_owners maps a key to the token that holds its soft claim. All sessions share it."""
+    def __init__(self, claims: ClaimTable, on_change: Callable[["Session"], None]) -> None:
         super().__init__()
         self.checkpoints: list[Checkpoint] = []
         """The worker's first and latest. It may adopt this server's head before the first is verified."""
@@ -48,8 +48,7 @@ class Session(Link[Request]):
         """Those that the log may lack, oldest first."""
         self._confirmation_count = self._acknowledged_count = 0
         self._verdicts: list[tuple[bool, list[int], bytes]] = []
-        self._held_claims: dict[int, bytes] = {}
-        self._claim_owners = claim_owners
+        self.holder = ClaimHolder(claims)
         self._on_change = on_change
 
     def handle_open(self) -> None:
@@ -105,24 +104,15 @@ class Session(Link[Request]):
         self._acknowledged_count, verdicts, self._verdicts = stored_count, self._verdicts, []
         self.send_together([Verdicts(checkpoint, *item, stored_count) for item in verdicts])
 
-    def acquire_claim(self, token: int, key: bytes) -> bool:
-        if self._claim_owners.setdefault(key, token) != token:
-            return False
-        self._held_claims[token] = key
-        return True
-
     def end_attempts(self, tokens: list[int]) -> None:
         for token in tokens:
             self.unanswered_claims.pop(token, None)
             self.unanswered_commits.pop(token, None)
-            key = self._held_claims.pop(token, None)
-            # After a reconnect, the worker's previous session holds the same tokens.
-            if key and self._claim_owners.get(key) == token:
-                del self._claim_owners[key]
+        self.holder.release_claims(tokens)
 
     def _end_all_attempts(self) -> None:
         self.unanswered_claims.clear()
         self.unanswered_commits.clear()
         self.confirmations.clear()
         self._confirmation_count = 0
-        self.end_attempts(list(self._held_claims))
+        self.holder.release_all_claims()

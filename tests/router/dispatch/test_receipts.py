@@ -7,6 +7,7 @@ import time
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from spotmesh.protocol.ledger import Verdict
 from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S
@@ -131,6 +132,21 @@ async def test_claim_deters_a_duplicate_while_the_receipt_is_under_way(tmp_path,
         await ManualClient(SHORT_FIELDS).run_single_exchange(pair.first)
         await (duplicate := ManualClient(SHORT_FIELDS)).run_exchange(pair.second)
         assert duplicate.get_error() == (409, "request_in_progress")
+
+
+async def test_output_waits_longer_for_a_forwarded_claim(tmp_path, monkeypatch):
+    monkeypatch.setattr("spotmesh.router.streams.stream.CLAIM_TIMEOUT_S", 0)
+    monkeypatch.setattr("spotmesh.router.dispatch.dispatcher.KEEP_ALIVE_INTERVAL_S", 1000)
+    async with start_router_pair(tmp_path) as pair:
+        dispatcher, callbacks = pair.first.dispatcher, []
+        dispatcher.bounds = replace(dispatcher.bounds, max_delay_s=1000)
+        dispatcher.ledger.is_forwarded = lambda key: True
+        dispatcher.ledger.claim = lambda key, on_verdict: callbacks.append(on_verdict) or 1
+        exchange = (client := ManualClient(SHORT_FIELDS)).start_exchange(pair.first)
+        await wait_until(lambda: any(stream.finish for stream in dispatcher.streams))
+        callbacks[0](Verdict.IN_PROGRESS)
+        await exchange
+        assert (client.get_error(), client.text) == ((409, "request_in_progress"), "")
 
 
 @pytest.mark.parametrize("retries", [False, True])

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from typing import Protocol
 
 from spotmesh.ledger.client import LedgerClient
+from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.envelope import BLOCK_END, KEEP_ALIVE_COMMENT
 from spotmesh.protocol.frames import Finish, Response, format_chunk
 from spotmesh.protocol.ledger import RequestKey, Verdict
@@ -59,6 +60,7 @@ class StreamOwner(Protocol):
     ledger: LedgerClient
     counters: Counters
     id_retention_s: float
+    bounds: ReplicaBounds
 
     def remove_stream(self, stream: "Stream") -> None: ...
 
@@ -260,7 +262,11 @@ class Stream(AccountedStream):
         """Return whether _stop_holding() is still to come, at the claim's verdict or its timeout."""
         if not self._is_claim_pending:
             return False
-        wait_s = self.admitted_at + CLAIM_TIMEOUT_S - time.monotonic()
+        timeout_s = CLAIM_TIMEOUT_S
+        if self._attempt and self._owner.ledger.is_forwarded(self._attempt.key):
+            # The verdict passes through the store, so it gets all the time that the TTFT target leaves.
+            timeout_s = max(timeout_s, self._owner.bounds.max_delay_s)
+        wait_s = self.admitted_at + timeout_s - time.monotonic()
         if wait_s > 0 and self._claim_timer is None:
             self._claim_timer = asyncio.get_running_loop().call_later(wait_s, self._stop_holding)
         return wait_s > 0
