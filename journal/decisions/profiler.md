@@ -23,5 +23,5 @@ That service, whose own target was 1.5 s, gave 17 answers with a TTFT p99 of 1.2
 On six reserved cores without steal time, with prompts of 100 tokens and answers of 32, it measured 20.1, 14.0, 7.7 and 7.1 tokens/s at 1 to 4 streams, and rated 2.
 At the rated 4 streams on two replicas, aiperf got 31 answers in 25 s at 12.9 tokens/s, with a TTFT of 337 ms at p50 and 421 ms at p99, against a target of 1.5 s.
 
-The check still fails, because 223 attempts got 429. Nearly all came within about 0.1 s after an answer's end, when aiperf sends its next request and repeats it at once.
-So the router seems to learn late that a stream has ended, on replicas this small. That was not confirmed.
+That run failed, because 223 attempts got 429 just after an answer's end. [Routers learned late that a stream had ended](../bugs/routing/refusals-at-rated-load.md).
+With that fixed, the check passes: on ten reserved cores with 0.1% steal time it rated 2 streams again, and aiperf got 30 answers and no error, with a TTFT of 351 ms at p50 and 404 ms at p99. That is one run.
