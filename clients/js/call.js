@@ -11,6 +11,8 @@ const MAX_SILENCE_DOUBLINGS = 3;
 const MIN_UPLOAD_BYTES_PER_MS = 262;
 const ROUTER_FAULT_STATUSES = [502, 503];
 const CURSOR_REFUSAL_STATUSES = [409, 410];
+/** The router is outside the geographies of the API key. */
+const MISDIRECTED_STATUS = 421;
 const OVERLOAD_CODE = '"router_overloaded"';
 /** A refusal by this many routers is the service's, and asking all would multiply its load. */
 const MAX_ASKED_ROUTERS = 3;
@@ -37,8 +39,9 @@ export class RouterPool {
     return [...this.#failedAt.keys()].sort((left, right) => getRank(left) - getRank(right));
   }
 
-  chooseRouter(now, triedUrls) {
-    const [url] = this.listRouters(now).sort((left, right) => countItem(triedUrls, left) - countItem(triedUrls, right));
+  chooseRouter(now, triedUrls, excludedUrls = new Set()) {
+    const urls = this.listRouters(now).filter((each) => !excludedUrls.has(each));
+    const [url] = urls.sort((left, right) => countItem(triedUrls, left) - countItem(triedUrls, right));
     // This request is the probe. The others avoid the router until it has succeeded.
     if (this.#failedAt.get(url) > -Infinity) this.recordFailure(url, now);
     return url;
@@ -67,6 +70,7 @@ export class ResumableCall {
   #timeouts;
   /** Of the exchanges since the last one that made progress. */
   #triedUrls = [];
+  #misdirectedUrls = new Set();
   #deadline = Infinity;
   #startedAt = 0;
   #readAt = 0;
@@ -100,7 +104,7 @@ export class ResumableCall {
   beginExchange(now) {
     const triedUrls = this.#triedUrls;
     this.needsNewId = false;
-    if (!this.response.hasNewReceipt) this.routerUrl = this.#isRecheck ? this.#sourceUrl : this.#routers.chooseRouter(now, triedUrls);
+    if (!this.response.hasNewReceipt) this.routerUrl = this.#isRecheck ? this.#sourceUrl : this.#routers.chooseRouter(now, triedUrls, this.#misdirectedUrls);
     const maxDelayMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** Math.floor(triedUrls.length / this.#routers.size));
     const delayMs = triedUrls.length && !this.#skipsBackoff ? Math.random() * maxDelayMs : 0;
     // A router that is tried again may be slow rather than dead, and each reconnect adds to its load.
@@ -142,6 +146,7 @@ export class ResumableCall {
       this.#prepareCommit();
       return true;
     }
+    if (reply?.status === MISDIRECTED_STATUS) return this.#excludeRouter();
     if (!hasEnded || ROUTER_FAULT_STATUSES.includes(reply?.status)) this.#routers.recordFailure(this.routerUrl, now);
     else this.#routers.recordSuccess(this.routerUrl);
     const isSilent = now - this.#readAt > this.#timeouts.silenceTimeoutMs / 2;
@@ -169,7 +174,21 @@ export class ResumableCall {
     // A slow router may yet commit the unanswered exchange, while the next one is streaming.
     this.needsNewId = this.#ownsId && hasTimedOut && cursor === "";
     // Without a cursor nothing is lost, so the caller's own retry policy takes over after one round.
-    return !hasEnded && (cursor !== "" || this.#triedUrls.length - this.#roundStartIndex <= this.#routers.size);
+    return !hasEnded && (cursor !== "" || this.#triedUrls.length - this.#roundStartIndex <= this.#countRouters());
+  }
+
+  /** Returns whether another router remains. Later calls ask this one last, until it serves one. */
+  #excludeRouter() {
+    this.#routers.recordFailure(this.routerUrl, Number.MAX_VALUE);
+    this.#misdirectedUrls.add(this.routerUrl);
+    this.#isRecheck = false;
+    this.#skipsBackoff = true;
+    if (this.#sourceUrl === this.routerUrl) this.#sourceUrl = null;
+    return this.#countRouters() > 0;
+  }
+
+  #countRouters() {
+    return this.#routers.size - this.#misdirectedUrls.size;
   }
 
   #recordProgress() {
@@ -220,13 +239,13 @@ export class ResumableCall {
       // The first router may only be slow, so it counts as untried if the second refuses too.
       const isSecond = this.#canFailOver && this.#triedUrls.length === 2;
       const askedCount = new Set(this.#triedUrls).size;
-      const hasUntriedRouter = isSecond || askedCount < Math.min(this.#routers.size, MAX_ASKED_ROUTERS);
+      const hasUntriedRouter = isSecond || askedCount < Math.min(this.#countRouters(), MAX_ASKED_ROUTERS);
       this.#skipsBackoff = this.#triedUrls.length === 1;
       return ROUTER_FAULT_STATUSES.includes(status) && isRetryable && hasUntriedRouter;
     }
     if (CURSOR_REFUSAL_STATUSES.includes(status)) {
       // Another router may still reach the replica that retains the answer. A single URL may be a load balancer.
-      const hasOtherRouter = new Set(this.#triedUrls).size < this.#routers.size || this.#routers.size === 1;
+      const hasOtherRouter = new Set(this.#triedUrls).size < this.#countRouters() || this.#countRouters() === 1;
       return this.#isRecheck || (hasOtherRouter && this.#refusalCount < MAX_ASKED_ROUTERS);
     }
     return isRetryable && (status === 429 || status >= 500);

@@ -14,9 +14,11 @@ import typer
 
 from spotmesh.cli.options import ConfigOption, read_config
 from spotmesh.config.base import ConfigError
+from spotmesh.protocol.openai import ApiKey
 from spotmesh.router.auth.api_keys import (
     FLEX_OPTION,
     OPTION_VALUE_RULE,
+    check_geographies,
     is_option_value,
     load_api_keys,
     read_keys_file,
@@ -68,6 +70,10 @@ def add_key(
         str | None, typer.Option("--group", help="It shares cached prompts with this group's other keys.")
     ] = None,
     name: Annotated[str | None, typer.Option("--name", help="Its name in usage records.")] = None,
+    geographies: Annotated[
+        list[str] | None,
+        typer.Option("--geography", help="Its prompts and answers stay here. Repeat it to permit several."),
+    ] = None,
 ) -> None:
     """Generate a key, append it to the file and print it."""
     options = [FLEX_OPTION] if is_flex else []
@@ -76,19 +82,25 @@ def add_key(
             if not is_option_value(value):
                 raise ConfigError(f"--{option} must consist of {OPTION_VALUE_RULE}, not {value!r}")
             options.append(f"{option}={value}")
+    config = read_config(config_file)
+    if geographies:
+        check_geographies([ApiKey(geographies=tuple(geographies))], config)
+        options.append(f"geography={','.join(geographies)}")
     key = generate_api_key()
-    with _edit_lines(read_config(config_file).security.api_keys_file) as lines:
+    with _edit_lines(config.security.api_keys_file) as lines:
         lines.append(" ".join([key, *options]))
     typer.echo(key)
 
 
 def list_keys(
     config_file: ConfigOption,
-    is_verbose: Annotated[bool, typer.Option("--verbose", help="Add key_id, the tier and the name.")] = False,
+    is_verbose: Annotated[bool, typer.Option("--verbose", help="Add key_id and the options.")] = False,
 ) -> None:
     """Print the last characters of each key, oldest first."""
     for secret, key in load_api_keys(read_config(config_file).security.api_keys_file).items():
         details = f" {format_key_id(key.id)} {FLEX_OPTION if key.is_flex else 'standard'} {key.name}".rstrip()
+        if key.geographies is not None:
+            details += f" geography={','.join(key.geographies)}"
         typer.echo(secret[-KEY_SUFFIX_LENGTH:].decode() + (details if is_verbose else ""))
 
 

@@ -24,7 +24,7 @@ from spotmesh.policy.billing import compute_on_demand_cost, summarize_supplies
 from spotmesh.policy.factory import create_policy
 from spotmesh.policy.topology import get_configured_price, list_offerings
 from spotmesh.providers.base import load_provider_module
-from spotmesh.router.auth.api_keys import load_api_keys
+from spotmesh.router.auth.api_keys import check_geographies, load_api_keys
 from spotmesh.runtime.admin import read_chain_expiry_time
 from spotmesh.runtime.credentials import (
     INTERNAL_SERVER_NAME,
@@ -72,7 +72,7 @@ def check_service(config: ServiceConfig) -> None:
     _check_tls_handshake(load_credentials(config.security))
     _check_client_port_certificates(config)
     read_secrets(config.security.admin_token_file)
-    load_api_keys(config.security.api_keys_file)
+    check_geographies(load_api_keys(config.security.api_keys_file).values(), config)
     asyncio.run(_check_provider_options(config))
 
 

@@ -19,6 +19,8 @@ MIN_UPLOAD_BYTES_PER_S = 256 << 10
 """The kernel accepts a body long before the router has it, so the wait for the head grows with its size."""
 ROUTER_FAULT_STATUSES = (502, 503)
 CURSOR_REFUSAL_STATUSES = (409, 410)
+MISDIRECTED_STATUS = 421
+"""The router is outside the geographies of the API key."""
 OVERLOAD_CODE = b'"router_overloaded"'
 MAX_ASKED_ROUTERS = 3
 """A refusal by this many routers is the service's, and asking all would multiply its load."""
@@ -56,6 +58,7 @@ class ResumableCall:
         self._reconnect_timeout_s = reconnect_timeout_s
         self._tried_urls: list[str] = []
         """Of the exchanges since the last one that made progress."""
+        self._misdirected_urls: set[str] = set()
         self._deadline = math.inf
         self._started_at = self._read_at = 0.0
         self._silence_count = 0
@@ -82,7 +85,7 @@ class ResumableCall:
         elif self._is_recheck and self._source_url is not None:
             self.router_url, factor = self._source_url, 1
         else:
-            self.router_url = self._routers.choose_router(now, tried_urls)
+            self.router_url = self._routers.choose_router(now, tried_urls, self._misdirected_urls)
             # A router that is tried again may be slow rather than dead, and each reconnect adds to its load.
             factor = min(MAX_SILENCE_FACTOR, 1 + tried_urls.count(self.router_url))
         max_delay_s = min(MAX_BACKOFF_S, MIN_BACKOFF_S * 2 ** (len(tried_urls) // len(self._routers)))
@@ -121,6 +124,8 @@ class ResumableCall:
         if response.has_new_receipt:
             self._prepare_commit()
             return True
+        if reply and reply.status == MISDIRECTED_STATUS:
+            return self._exclude_router()
         if not response.has_ended or (reply and reply.status in ROUTER_FAULT_STATUSES):
             self._routers.record_failure(self.router_url, now)
         else:
@@ -153,8 +158,20 @@ class ResumableCall:
         self.needs_new_id = self._owns_id and has_timed_out and not response.cursor
         # Without a cursor nothing is lost, so the caller's own retry policy takes over after one round.
         return not response.has_ended and (
-            bool(response.cursor) or len(self._tried_urls) - self._round_start_index <= len(self._routers)
+            bool(response.cursor) or len(self._tried_urls) - self._round_start_index <= self._count_routers()
         )
+
+    def _exclude_router(self) -> bool:
+        """Return whether another router remains. Later calls ask this one last, until it serves one."""
+        self._routers.record_failure(self.router_url, math.inf)
+        self._misdirected_urls.add(self.router_url)
+        self._is_recheck, self._skips_backoff = False, True
+        if self._source_url == self.router_url:
+            self._source_url = None
+        return self._count_routers() > 0
+
+    def _count_routers(self) -> int:
+        return len(self._routers) - len(self._misdirected_urls)
 
     def _record_progress(self) -> None:
         self._tried_urls.clear()
@@ -199,12 +216,14 @@ class ResumableCall:
             # The first router may only be slow, so it counts as untried if the second refuses too.
             is_second = bool(self._can_fail_over) and len(self._tried_urls) == 2
             asked_count = len(set(self._tried_urls))
-            has_untried_router = is_second or asked_count < min(len(self._routers), MAX_ASKED_ROUTERS)
+            has_untried_router = is_second or asked_count < min(self._count_routers(), MAX_ASKED_ROUTERS)
             self._skips_backoff = len(self._tried_urls) == 1
             return reply.status in ROUTER_FAULT_STATUSES and is_retryable and has_untried_router
         if reply.status in CURSOR_REFUSAL_STATUSES:
             # Another router may still reach the replica that retains the answer.
             # A single URL may be a load balancer.
-            has_other_router = len(set(self._tried_urls)) < len(self._routers) or len(self._routers) == 1
+            has_other_router = (
+                len(set(self._tried_urls)) < self._count_routers() or self._count_routers() == 1
+            )
             return self._is_recheck or (has_other_router and self._refusal_count < MAX_ASKED_ROUTERS)
         return is_retryable and (reply.status == 429 or reply.status >= 500)

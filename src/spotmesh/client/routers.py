@@ -1,7 +1,7 @@
 """Chooses among several routers. Performs no I/O."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 AVOIDANCE_S = 30.0
 
@@ -20,9 +20,13 @@ class RouterPool:
         """Return all URLs, with the recent failures last."""
         return sorted(self._failed_at, key=lambda url: max(self._failed_at[url], now - AVOIDANCE_S))
 
-    def choose_router(self, now: float, tried_urls: Sequence[str]) -> str:
+    def choose_router(
+        self, now: float, tried_urls: Sequence[str], excluded_urls: Set[str] = frozenset()
+    ) -> str:
         """Return the best of the routers that are least often in tried_urls."""
-        url = min(self.list_routers(now), key=tried_urls.count)
+        url = min(
+            (each for each in self.list_routers(now) if each not in excluded_urls), key=tried_urls.count
+        )
         if self._failed_at[url] > -math.inf:
             # This request is the probe. The others avoid the router until it has succeeded.
             self._failed_at[url] = now

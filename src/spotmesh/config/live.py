@@ -22,6 +22,7 @@ LIVE_KEYS = (
     "max_replicas",
     "max_hourly_cost",
     "initial_replicas",
+    "initial_resident_shares",
     "silent_replica_timeout_s",
     "policy",
     "schedules",

@@ -20,6 +20,8 @@ class OverflowConfig(Section, frozen=True, kw_only=True):
     api_key_file: str | None = None
     model: str | None = None
     """The endpoint's name for the model. None: the service's."""
+    geography: Name | None = None
+    """Where the endpoint processes prompts. None: unknown, so no key with a residency limit overflows."""
     max_streams: PositiveInt
     price_ratio: PositiveFloat
     """A stream's price over its share of an on-demand replica."""

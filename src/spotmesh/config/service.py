@@ -1,7 +1,8 @@
 """The root of the service configuration."""
 
-from typing import Self
+from typing import Annotated, Self
 
+from msgspec import Meta
 from msgspec.structs import replace
 
 from spotmesh.config.base import (
@@ -39,6 +40,8 @@ class FleetConfig(Section, frozen=True, kw_only=True):
     max_replicas: PositiveInt
     initial_replicas: NonNegativeFloat = 0.0
     """Demand, in replicas at rated load, that is the minimum until a load time after it is measured."""
+    initial_resident_shares: dict[Name, Annotated[float, Meta(ge=0, le=1)]] = {}  # noqa: RUF012
+    """By geography, the share of the demand whose API keys are limited to it, until that is measured."""
     silent_replica_timeout_s: PositiveFloat = 300.0
     """A machine whose agent stays silent for this long is terminated. Its successor starts at once."""
     replica: ReplicaConfig

@@ -39,6 +39,8 @@ class Demand(msgspec.Struct, frozen=True):
     """The standard error that sampling adds to both figures, as a share of them."""
     cold_token_share: float = 0.0
     """The part of cached_token_share that engines still prefill, because its conversations are new."""
+    resident_shares: Mapping[str, float] = {}
+    """By comma-separated geographies, the share of the needed replicas whose keys are limited to them."""
 
 
 class MarketEvent(msgspec.Struct, frozen=True):

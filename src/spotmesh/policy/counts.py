@@ -33,6 +33,13 @@ class Counts:
     def mean_units(self) -> float:
         return self.units / self.total if self.total > 0 else 1.0
 
+    def get_mean_units(self, regions: frozenset[int]) -> float:
+        """A requirement counts machines, so it assumes the mean size of those in its regions."""
+        count = sum(self.by_region[region] for region in regions)
+        return (
+            sum(self.units_by_region[region] for region in regions) / count if count > 0 else self.mean_units
+        )
+
     def add_replicas(self, pool: int, count: int) -> None:
         topology = self._topology
         region, units, cost = (

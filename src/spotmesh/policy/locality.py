@@ -49,10 +49,7 @@ class Locality:
                     share for name, share in self._shares.items() if self._reachable_regions[name] <= regions
                 )
                 reason = f"demand from {origin} needs replicas within reach of the TTFT target"
-                # A requirement counts machines, so it assumes the mean size of those in its regions.
-                local_count = sum(held.by_region[region] for region in regions)
-                local_units = sum(held.units_by_region[region] for region in regions)
-                mean_units = local_units / local_count if local_count > 0 else held.mean_units
+                mean_units = held.get_mean_units(regions)
                 requirements.append(Requirement(regions, round(share * units / mean_units), 0, reason))
         return requirements
 

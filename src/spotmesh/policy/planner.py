@@ -7,6 +7,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Container, Iterable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -31,6 +32,7 @@ from spotmesh.policy.forecast import DemandForecaster, Forecast, ForecastState
 from spotmesh.policy.full_fleet import SlotKeeper
 from spotmesh.policy.hazard import HazardState, Ratio
 from spotmesh.policy.prices import AcceptedPrice, PriceTracker
+from spotmesh.policy.residency import Headroom, ResidentDemand
 from spotmesh.policy.schedule import ScheduledDemand
 from spotmesh.policy.size_preference import SizePreference, free_slots_for_larger_machines
 from spotmesh.policy.storm import StormState
@@ -55,6 +57,7 @@ class PolicyState(msgspec.Struct):
     storm: StormState | None = None
     reserves_region_slots: bool = False
     prices: list[AcceptedPrice] = []
+    resident_shares: dict[str, float] | None = None
 
 
 class FleetSize(NamedTuple):
@@ -80,6 +83,7 @@ class Planner(abc.ABC):
         self._topology = Topology(config)
         self._forecaster = DemandForecaster(config)
         self._schedule = ScheduledDemand(config)
+        self._resident_demand = ResidentDemand(config)
         self._price_tracker = PriceTracker(self._topology)
         self._floor = build_floor_requirements(config, self._topology)
         self._requirements: list[Requirement] = self._floor
@@ -128,7 +132,10 @@ class Planner(abc.ABC):
         self._max_size = self._size_preference.get_max_units(draft, max_count)
         self._size_preference.update_demand(forecast.replicas)
 
+        self._requirements = self._floor
         self._observe_snapshot(snapshot, draft, forecast)
+        if snapshot.demand is not None:
+            self._resident_demand.observe_shares(snapshot.now, snapshot.demand.resident_shares, self._demand)
         self._slots.use_reserved_slots(draft, self._meet_in_any_pool)
         self._fill_reservations(draft)
         self._meet_floor(draft, forecast)
@@ -196,6 +203,7 @@ class Planner(abc.ABC):
             refusing_offerings,
             reserves_region_slots=self._slots.reserves_region_slots,
             prices=self._price_tracker.export_prices(),
+            resident_shares=self._resident_demand.shares,
         )
 
     def _set_state(self, state: PolicyState) -> None:
@@ -206,12 +214,20 @@ class Planner(abc.ABC):
         self._has_inherited_fleet = False
         self._slots.reserves_region_slots = state.reserves_region_slots
         self._price_tracker.restore_prices(state.prices)
+        if state.resident_shares is not None:
+            self._resident_demand.shares = state.resident_shares
 
     def _classify_pools(self, snapshot: Snapshot) -> None:  # noqa: B027
         """Update the base and fallback pools, before the replicas are counted."""
 
     def _observe_snapshot(self, snapshot: Snapshot, draft: FleetDraft, forecast: Forecast) -> None:  # noqa: B027
         """Learn from `snapshot`, before any decision."""
+
+    def _get_resident_headroom(
+        self, draft: FleetDraft, regions: frozenset[int], forecast: Forecast
+    ) -> Headroom:
+        """Return the headroom for a demand that can use only `regions`."""
+        return Headroom(self._config.policy.extra_replicas or 0, 0)
 
     @abc.abstractmethod
     def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
@@ -246,7 +262,11 @@ class Planner(abc.ABC):
         """Also set the budget, which applies to every launch but those for the floor itself."""
         is_floor_binding = forecast.replicas < 2 * self._config.min_ready_replicas * draft.held.mean_units
         balance = self._balance if is_floor_binding else []
-        self._preferred_requirements = self._requirements + balance
+        required, preferred = self._resident_demand.build_requirements(
+            forecast, draft.held, partial(self._get_resident_headroom, draft)
+        )
+        self._requirements = self._requirements + required
+        self._preferred_requirements = self._requirements + balance + preferred
         if self._config.max_hourly_cost is not None:
             self._meet_requirements(draft, self._floor, balance)
             draft.budget = self._config.max_hourly_cost - self._config.reserved_hourly_cost
@@ -255,7 +275,7 @@ class Planner(abc.ABC):
                 for pool in self._fallback_pools
                 if draft.ready_replicas[pool]
             )
-        self._meet_requirements(draft, self._requirements, balance)
+        self._meet_requirements(draft, self._requirements, balance + preferred)
 
     def _meet_requirements(
         self, draft: FleetDraft, requirements: list[Requirement], balance: list[Requirement]

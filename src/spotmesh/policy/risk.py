@@ -16,6 +16,8 @@ from spotmesh.policy.hazard import HazardModel
 from spotmesh.policy.locality import Locality
 from spotmesh.policy.loss_filter import LossFilter
 from spotmesh.policy.planner import FleetSize, Planner, PolicyState
+from spotmesh.policy.residency import Headroom
+from spotmesh.policy.resident_headroom import ResidentHeadroom
 from spotmesh.policy.sizing import HeadroomSizer
 from spotmesh.policy.storm import StormDetector
 from spotmesh.protocol.slots import CapacityType, describe_pool
@@ -62,6 +64,7 @@ class RiskPolicy(Planner):
         self._locality = Locality(config)
         self._churn_backoff = ChurnBackoff(config.max_load_time_s)
         self._sizer = HeadroomSizer(config, topology)
+        self._resident_headrooms: dict[frozenset[int], ResidentHeadroom] = {}
         self._sized_units: list[float] | None = None
         self._fallback_price = 0.0
         """The lowest price per unit of the fallback pools that sell."""
@@ -147,6 +150,15 @@ class RiskPolicy(Planner):
         self._price_factors = self._locality.get_price_factors(held.units_by_region)
         local_units = min(forecast.replicas + self._sizer.fallback_headroom, self._max_size)
         self._requirements = self._floor + self._locality.build_requirements(local_units, held)
+
+    def _get_resident_headroom(
+        self, draft: FleetDraft, regions: frozenset[int], forecast: Forecast
+    ) -> Headroom:
+        if regions not in self._resident_headrooms:
+            self._resident_headrooms[regions] = ResidentHeadroom(self._config, self._topology, regions)
+        return self._resident_headrooms[regions].compute_headroom(
+            draft.now, self._exposure, self._storm, draft.held, forecast, self._sizer.price_ratio
+        )
 
     def _get_rank(self, draft: FleetDraft) -> PoolRank:
         get_default_rank, count = super()._get_rank(draft), self._topology.spot_pool_count

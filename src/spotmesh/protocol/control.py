@@ -123,6 +123,11 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """By name, for how long the router has received nothing from each controller that it has ever heard."""
     is_saturated: bool = False
     """The workers have more load than they can serve with smooth streams."""
+    resident_stream_counts: dict[str, int] = {}
+    """The part of open_stream_count whose keys have a residency limit, by its comma-separated geographies."""
+    resident_refusal_counts: dict[str, int] = {}
+    resident_prompt_token_counts: dict[str, int] = {}
+    """Likewise, the parts of refused_count that found no replica, and of prompt_token_count."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):

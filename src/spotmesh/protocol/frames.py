@@ -68,6 +68,10 @@ class Start(Message, tag=0):
     """From an earlier replica's PromptDetails, or empty. None if the worker does not decode that message."""
     traceparent: str = ""
 
+    @property
+    def api_key_id(self) -> int:
+        return self.workload.api_key_id
+
 
 class Cancel(Message, tag=1):
     stream_id: int
@@ -147,6 +151,7 @@ class Attach(Message, tag=9):
     """The client counts its reconnects, so a delayed Attach cannot displace a later one."""
     is_recent: bool = False
     """The cursor is younger than RETENTION_S."""
+    api_key_id: int = 0
 
 
 class Detach(Message, tag=10):
@@ -182,6 +187,7 @@ class CountTokens(Message, tag=16):
 
     stream_id: int
     body: bytes
+    api_key_id: int = 0
 
 
 RouterMessage = (

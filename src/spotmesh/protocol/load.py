@@ -165,3 +165,4 @@ class Warm(msgspec.Struct, array_like=True, gc=False, tag=20):
     endpoint: Endpoint
     body: bytes
     workload: Workload
+    api_key_id: int = 0

@@ -83,6 +83,8 @@ class ApiKey(msgspec.Struct, frozen=True, gc=False):
     """A hash of the name of its cache group, or 0 if it shares cached prompts with no other key."""
     name: str = ""
     """For usage records. Several keys may have the same."""
+    geographies: tuple[str, ...] | None = None
+    """Sorted. Its prompts and answers stay in these. None: anywhere."""
 
 
 DEFAULT_API_KEY = ApiKey()

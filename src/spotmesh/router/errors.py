@@ -21,6 +21,9 @@ OUT_OF_MEMORY = ApiError(
     503, "router_overloaded", "This router holds too many request bodies. Retry after the given delay."
 )
 NO_REPLICAS = ApiError(503, "no_replicas", "This router can reach no ready replica.")
+NO_RESIDENT_REPLICAS = ApiError(
+    503, "no_replicas", "This router can reach no ready replica in the geographies of this API key."
+)
 LEDGER_UNAVAILABLE = ApiError(
     503, "ledger_unavailable", "The request ID ledger is unavailable, so no request with an ID can complete."
 )
@@ -69,6 +72,7 @@ CLIENT_CAUSES = frozenset(
         "client_too_slow",
         "engine_rejected",
         "invalid_cursor",
+        "outside_geography",
         "replica_unreachable",
         "request_completed",
         "request_in_progress",

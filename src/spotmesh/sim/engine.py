@@ -28,7 +28,7 @@ from spotmesh.sim.engine_decoder import Decoder
 from spotmesh.sim.engine_request import parse_engine_request
 from spotmesh.sim.engine_stream import EngineStream
 from spotmesh.sim.prefill_queue import PrefillQueue
-from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
+from spotmesh.sim.records.engine_log import RESIDENCY_FIELD, EngineEvent, EngineLogWriter, compute_request_key
 from spotmesh.sim.tokens import TOKEN_BYTES, count_prompt_tokens
 
 UNHEALTHY_LOAD = 1.5
@@ -144,6 +144,9 @@ class SleepingEngine:
 
     def start(self, generation: Generation) -> None:
         request = generation.request
+        if request.body.startswith(RESIDENCY_FIELD):
+            index = int(request.body[len(RESIDENCY_FIELD) : request.body.index(b",")])
+            self._log.write(EngineEvent.RESIDENT_PROMPT, compute_request_key(request.request_id), index)
         try:
             if not self._is_ready:
                 raise EngineUnavailableError("the engine is loading")

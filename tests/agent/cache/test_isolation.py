@@ -67,7 +67,7 @@ async def test_keys_share_cached_prompts_only_while_they_are_in_one_group(tmp_pa
 
         secrets = frozenset([API_KEY.encode(), OTHER_API_KEY.encode()])
         for step, is_grouped in enumerate([False, True, False]):
-            grouped_keys = {secret: describe_key(secret, group_name="group") for secret in secrets}
+            grouped_keys = {secret: ApiKey(describe_key(secret).id, group_id=1) for secret in secrets}
             plane.worker._api.set_keys(ApiKeys(secrets, keys_with_options=grouped_keys if is_grouped else {}))
             assert await detect_hit(API_KEY, f"{step} {PROMPT}") == (False, False)
             assert await detect_hit(API_KEY, f"{step} {PROMPT}") == (True, True)

@@ -42,7 +42,7 @@ class SimulatedWorker(Admission):
     def __init__(self, config, replica_count):
         bounds = derive_replica_bounds(config)
         balancer = Balancer(config, bounds)
-        super().__init__(config, bounds, balancer, OverflowLinks(), SendQueue(1.0))
+        super().__init__(config, bounds, balancer, OverflowLinks(balancer.residency), SendQueue(1.0))
         self.links = [SimulatedLink(bounds) for _ in range(replica_count)]
         balancer.set_links(self.links)
         # The simulation itself uses a whole core.

@@ -16,7 +16,8 @@ from spotmesh.router.auth.api_keys import KeysFile, load_api_keys, read_keys_fil
 from spotmesh.router.auth.key_reloader import KeyGrants
 from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.runtime.credentials import read_secrets
-from tests.support.data_plane import wait_until
+from tests.support.data_plane import create_config, wait_until
+from tests.support.residency import REGIONS
 
 OLD, NEW = "old-api-key-for-tests", "new-api-key-for#tests"
 
@@ -76,6 +77,48 @@ def test_invalid_group_option_grants_no_key(tmp_path, options):
 
 
 @pytest.mark.parametrize(
+    ("text", "expected_geographies"),
+    [
+        ("KEY geography=uk,europe flex\r\n", ("europe", "uk")),
+        ("KEY geography=europe\nKEY", ("europe",)),
+        ("KEY geography=europe,uk\nKEY geography=uk,asia", ("uk",)),
+        ("KEY geography=europe\nKEY geography=asia", ()),
+    ],
+)
+def test_repeated_line_cannot_widen_the_geographies(tmp_path, text, expected_geographies):
+    (tmp_path / "keys").write_text(text.replace("KEY", OLD))
+    assert load_api_keys(str(tmp_path / "keys"))[OLD.encode()].geographies == expected_geographies
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *(
+            f"KEY {option}"
+            for option in ("geograpy=europe", "geography=", "geography europe", "geography=a, b")
+        ),
+        "KEY geography=a geography=b",
+        "KEY\nKEY Geography=europe",
+        "KEY geography:europe\nKEY",
+        "KEY name=acme\n  geography=europe",
+    ],
+)
+def test_mistyped_limit_revokes_its_key(tmp_path, text):
+    (tmp_path / "keys").write_text(f"{NEW}\n" + text.replace("KEY", OLD))
+    keys_file = read_keys_file(str(tmp_path / "keys"))
+    assert list(keys_file.keys) == [NEW.encode()] and "geography=NAME" in keys_file.errors[0]
+
+
+@pytest.mark.parametrize(
+    ("names", "is_valid"), [("europe,america", True), ("europe,eruope", False), ("america", False)]
+)
+def test_geography_without_a_region_or_a_router_is_reported(tmp_path, names, is_valid):
+    config = create_config(tmp_path, regions=REGIONS)
+    (tmp_path / "keys").write_text(f"{NEW} geography={names}")
+    assert (KeyGrants(str(tmp_path / "keys")).find_geography_error(config) is None) == is_valid
+
+
+@pytest.mark.parametrize(
     "heading",
     [
         "-" * 20,
@@ -127,6 +170,7 @@ async def test_key_changes_once_two_reads_agree_about_it(monkeypatch, reads, exp
 
 LINES = [
     *(name * 16 + option for name in (b"a", b"b", b"c", b"d", b"e") for option in (b"", b" flex")),
+    *(b"a" * 16 + b" geography=x,y", b"a" * 16 + b" geography=y", b"b" * 16 + b" typo", b"geography=x"),
     *(b"", b"# \xc3\xa9", b"invalid line", b"a" * 17, b"b" * 16 + b"\r", b"x\ry\x0c\xe2"),
 ]
 

@@ -4,11 +4,13 @@ import asyncio
 import itertools
 import random
 from collections import Counter
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from spotmesh.protocol.openai import ApiKey
 from spotmesh.router.balancing.cells import LINK_BUDGET_PER_REPLICA, CellPlanner
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.dispatch import subset
@@ -192,3 +194,17 @@ async def test_worker_with_few_links_does_not_overestimate_the_ready_replicas(fl
     for index in range(1, 40):
         link_subset = await fleet.settle_subset(("east", index), 0)
         assert link_subset._sampled_replica_count <= 75
+
+
+async def test_streams_with_a_residency_limit_add_links_in_the_routers_geography(fleet):
+    dispatcher = Dispatcher(fleet.config, Mock())
+    dispatcher.residency.router_region = "east"
+    dispatcher.residency.set_keys({b"key"}, {b"key": ApiKey(1, geographies=("east",))})
+    dispatcher.streams = [SimpleNamespace(request=SimpleNamespace(api_key_id=1, is_flex=False))] * 20 * 400
+    link_subset = subset.LinkSubset(fleet.config, ("east", 1), None, dispatcher)
+    link_subset.apply_update(DirectoryUpdate(ENTRIES, []))
+    for _ in range(15):
+        link_subset.update_links()
+        await asyncio.sleep(0)
+    await link_subset.close()
+    assert sum(link.entry.region == "east" for link in fleet.links) == 20 * subset.MAX_LINKS_PER_REPLICA

@@ -7,6 +7,7 @@ import pytest
 
 from spotmesh.agent.http_engine.engine import HttpEngine
 from spotmesh.config.engine import EngineConfig
+from spotmesh.protocol.openai import ApiKey
 from spotmesh.router.auth.api_keys import describe_key
 from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.router.telemetry.usage_collector import UsageCollector
@@ -39,7 +40,7 @@ def get_counts(fields):
 async def test_resumed_answer_has_one_record_with_the_clients_usage(tmp_path, options):
     async with start_data_plane(tmp_path, 2, **options) as plane:
         secret = API_KEY.encode()
-        named_keys = {secret: describe_key(secret, name="acme")}
+        named_keys = {secret: ApiKey(describe_key(secret).id, name="acme")}
         plane.worker._api.set_keys(ApiKeys(frozenset([secret]), keys_with_options=named_keys))
         client = plane.client.with_options(default_headers={"traceparent": TRACEPARENT})
         messages = [{"role": "user", "content": "confidential prompt"}]

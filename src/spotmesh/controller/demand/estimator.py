@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from spotmesh.config.service import FleetConfig
 from spotmesh.controller.demand.cached_share import CachedShareEstimator
+from spotmesh.controller.demand.resident_shares import ResidentTotals
 from spotmesh.controller.demand.retries import FirstAttempts, RetryDetector
 from spotmesh.controller.demand.streams import StreamDemandModel, TrafficSample
 from spotmesh.policy.base import Demand
@@ -57,6 +58,7 @@ class _Totals:
     anonymous_attempts: float = 0.0
     anonymous_first_attempts: float = 0.0
     attempts_by_geography: dict[str, float] = field(default_factory=dict)
+    resident: ResidentTotals = field(default_factory=ResidentTotals)
 
     def get_unique_rate(self) -> float:
         first_share = self.sampled_first_attempts / self.sampled_attempts if self.sampled_attempts else 1.0
@@ -320,6 +322,7 @@ class DemandEstimator:
                 totals.attempts_by_geography.get(geography, 0) + attempts
             )
             for report, first_attempts in window.reports:
+                totals.resident.add_report(report, weight)
                 totals.admitted += report.admitted_count * weight
                 totals.refused += (report.refused_count - _count_expired_ids(report)) * weight
                 totals.prompt_tokens += report.prompt_token_count * weight
@@ -342,7 +345,7 @@ class DemandEstimator:
             return Demand(totals.open_streams, 0.0, {})
         stream_count = self._streams.estimate_stream_count(totals.get_traffic_sample())
         cached_shares = self._cached_share.get_shares()
-        return Demand(
+        demand = Demand(
             stream_count,
             totals.prompt_tokens / totals.attempts * unique_rate,
             {name: rate / totals.attempts for name, rate in totals.attempts_by_geography.items()},
@@ -351,3 +354,6 @@ class DemandEstimator:
             totals.estimate_relative_error(),
             cached_shares.forecast - cached_shares.current,
         )
+        served_share = min(totals.admitted / unique_rate, 1.0) if unique_rate else 1.0
+        shares = totals.resident.compute_shares(demand, served_share, self._config.replica)
+        return replace(demand, resident_shares=shares)

@@ -154,6 +154,8 @@ class Admission:
             return link
         if not balancer.links:
             return errors.NO_REPLICAS
+        if not balancer.list_permitted_links(request):
+            return errors.NO_RESIDENT_REPLICAS
         is_heavy = not request.is_flex and client.stream_priority < 1.5
         return self._get_shedding_error(tenant) if is_heavy else errors.OVER_CAPACITY
 

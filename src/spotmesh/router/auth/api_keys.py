@@ -1,23 +1,36 @@
 """The API keys file.
 
-Each line is `KEY [flex] [group=NAME] [name=NAME]`. `#` at the start of a word begins a comment.
+Each line is `KEY [flex] [OPTION=VALUE]...`. `#` at the start of a word begins a comment. An error grants less
+rather than more: a mistyped line may have been meant to limit a key, so it revokes that key.
 """
 
 import codecs
 import hashlib
 import itertools
 import re
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from spotmesh.config.base import ConfigError
+from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.openai import ApiKey
 from spotmesh.runtime.credentials import MIN_SECRET_LENGTH, is_heading
 
 FLEX_OPTION = "flex"
-VALUE_OPTIONS = ("group", "name")
 OPTION_VALUE_RULE = "ASCII letters, digits, `.`, `_` and `-`"
 is_option_value = re.compile(r"[\w.-]+", re.ASCII).fullmatch
+_VALUE_MATCHERS = {
+    "group": is_option_value,
+    "name": is_option_value,
+    "geography": re.compile(r"[\w.-]+(,[\w.-]+)*", re.ASCII).fullmatch,
+}
+_OPTIONS_RULE = (
+    f"{FLEX_OPTION!r}, 'group=NAME', 'name=NAME' and 'geography=NAME[,NAME...]', "
+    f"where NAME consists of {OPTION_VALUE_RULE}"
+)
 _COMPARED_BLOCK_BYTES = 16 << 10
 
 
@@ -30,9 +43,24 @@ def _compute_id(text: bytes, namespace: bytes) -> int:
     return int.from_bytes(hashlib.blake2b(text, digest_size=8, person=namespace).digest()) >> 1
 
 
-def describe_key(secret: bytes, *, is_flex: bool = False, group_name: str = "", name: str = "") -> ApiKey:
-    group_id = _compute_id(group_name.encode(), b"spotmesh-group") if group_name else 0
-    return ApiKey(_compute_id(secret, b"spotmesh-key-id"), is_flex, group_id, name)
+def describe_key(secret: bytes, *, is_flex: bool = False) -> ApiKey:
+    return ApiKey(_compute_id(secret, b"spotmesh-key-id"), is_flex)
+
+
+def _create_key(secret: bytes, options: dict[str, str], earlier_key: ApiKey | None) -> ApiKey:
+    """The last line of a repeated key applies, but it cannot widen the geographies of earlier_key."""
+    key = describe_key(secret, is_flex=FLEX_OPTION in options)
+    if not options and earlier_key is None:
+        return key
+    limits = [set(options["geography"].split(","))] if "geography" in options else []
+    if earlier_key and earlier_key.geographies is not None:
+        limits.append(set(earlier_key.geographies))
+    return replace(
+        key,
+        group_id=_compute_id(options["group"].encode(), b"spotmesh-group") if "group" in options else 0,
+        name=options.get("name", ""),
+        geographies=tuple(sorted(set.intersection(*limits))) if limits else None,
+    )
 
 
 def _parse_options(words: list[str]) -> dict[str, str] | None:
@@ -40,7 +68,8 @@ def _parse_options(words: list[str]) -> dict[str, str] | None:
     options: dict[str, str] = {}
     for word in words:
         name, _, value = word.partition("=")
-        if name in options or not (word == FLEX_OPTION or (name in VALUE_OPTIONS and is_option_value(value))):
+        is_valid = word == FLEX_OPTION or (name in _VALUE_MATCHERS and _VALUE_MATCHERS[name](value))
+        if name in options or not is_valid:
             return None
         options[name] = value
     return options
@@ -51,27 +80,36 @@ class _Lines:
     keys: dict[bytes, ApiKey] = field(default_factory=dict, repr=False)
     repeated_secrets: set[bytes] = field(default_factory=set, repr=False)
     invalid_line_numbers: list[int] = field(default_factory=list)
+    revoked_secrets: set[bytes] = field(default_factory=set, repr=False)
+    """The first words of invalid lines."""
+    has_stray_option: bool = False
+    """A line begins with an option, which may be a wrapped part of the previous key's line."""
 
 
 def _parse_lines(content: bytes) -> _Lines:
-    result = _Lines()
+    result, secret = _Lines(), b""
     for line_number, line in enumerate(content.decode(errors="replace").splitlines(), start=1):
         if not (words := split_line(line)):
             continue
         word, options = words[0], _parse_options(words[1:])
         if options is not None and is_heading(word):
             continue
-        if options is not None and len(word) >= MIN_SECRET_LENGTH and word.isascii():
+        if "=" in word and word.partition("=")[0] in _VALUE_MATCHERS:
+            result.has_stray_option = True
+            result.revoked_secrets.add(secret)
+            result.invalid_line_numbers.append(line_number)
+        elif options is not None and len(word) >= MIN_SECRET_LENGTH and word.isascii():
             if (secret := word.encode()) in result.keys:
                 result.repeated_secrets.add(secret)
-            result.keys[secret] = describe_key(
-                secret,
-                is_flex=FLEX_OPTION in options,
-                group_name=options.get("group", ""),
-                name=options.get("name", ""),
-            )
+            result.keys[secret] = _create_key(secret, options, result.keys.get(secret))
         else:
+            if (secret := word.encode()) in result.revoked_secrets:
+                result.repeated_secrets.add(secret)
+            result.revoked_secrets.add(secret)
             result.invalid_line_numbers.append(line_number)
+    for secret in result.revoked_secrets & result.keys.keys():
+        result.repeated_secrets.add(secret)
+        del result.keys[secret]
     return result
 
 
@@ -131,8 +169,7 @@ class KeysFile:
         changed_secrets = set() if content == self._content else self._apply_content(content)
         self.errors = [
             f"{path}, line {line_number}: expected a key of {MIN_SECRET_LENGTH} or more ASCII characters "
-            f"without spaces, optionally followed by {FLEX_OPTION!r}, 'group=NAME' and 'name=NAME', "
-            f"where NAME consists of {OPTION_VALUE_RULE}"
+            f"without spaces, optionally followed on the same line by {_OPTIONS_RULE}"
             for line_number in self._lines.invalid_line_numbers
         ] or ([] if self.keys else [f"{path}: {problem}"])
         return changed_secrets
@@ -142,8 +179,13 @@ class KeysFile:
         start, old_content, new_content = _trim_common_lines(self._content, content)
         old, new = _parse_lines(old_content), _parse_lines(new_content)
         lines, self._content = self._lines, content
-        if not lines.repeated_secrets.isdisjoint(old.keys) or any(
-            secret in lines.keys and secret not in old.keys for secret in new.keys
+        old_secrets = old.keys.keys() | old.revoked_secrets
+        added_secrets = (new.keys.keys() | new.revoked_secrets) - old_secrets
+        if (
+            lines.has_stray_option
+            or new.has_stray_option
+            or not lines.repeated_secrets.isdisjoint(old_secrets)
+            or any(secret in lines.keys or secret in lines.revoked_secrets for secret in added_secrets)
         ):
             old, new = lines, _parse_lines(content)
             self._lines = new
@@ -151,6 +193,7 @@ class KeysFile:
             for secret in old.keys:
                 del lines.keys[secret]
             lines.keys.update(new.keys)
+            lines.revoked_secrets = lines.revoked_secrets - old.revoked_secrets | new.revoked_secrets
             lines.repeated_secrets |= new.repeated_secrets
             if (numbers := lines.invalid_line_numbers) or new.invalid_line_numbers:
                 offset, old_count, new_count = map(_count_lines, (content[:start], old_content, new_content))
@@ -167,6 +210,18 @@ def read_keys_file(path: str) -> KeysFile:
     keys_file = KeysFile(path)
     keys_file.reload()
     return keys_file
+
+
+def check_geographies(keys: Iterable[ApiKey], config: ServiceConfig) -> None:
+    """Raise ConfigError if a key names a geography that no region has, or none that has a router."""
+    known = {region.geography for region in config.regions.values()}
+    served = {config.regions[router.region].geography for router in config.routers.values()}
+    for geographies in {key.geographies for key in keys if key.geographies is not None}:
+        if not known.issuperset(geographies) or served.isdisjoint(geographies):
+            raise ConfigError(
+                f"a key is limited to the geographies {list(geographies)}; expected only those of regions, "
+                f"{sorted(known)}, and at least one with a router, {sorted(served)}"
+            )
 
 
 def load_api_keys(path: str) -> dict[bytes, ApiKey]:

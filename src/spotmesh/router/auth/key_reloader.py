@@ -3,11 +3,13 @@
 import asyncio
 import itertools
 import logging
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 
 from spotmesh.config.base import ConfigError
+from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.openai import ApiKey
-from spotmesh.router.auth.api_keys import read_keys_file
+from spotmesh.router.auth.api_keys import check_geographies, read_keys_file
 from spotmesh.router.telemetry.messages import ApiKeys
 
 RELOAD_INTERVAL_S = 0.3
@@ -29,12 +31,20 @@ class KeyGrants:
         if not self._file.keys:
             raise ConfigError(self._file.errors[0])
         self._keys = dict(self._file.keys)
+        self._geography_counts = Counter(key.geographies for key in self._keys.values())
         self.errors: list[str] = []
         self._set_errors(self._file.errors)
 
     def build_snapshot(self) -> Iterator[ApiKeys]:
         """Return what a new worker needs."""
         return map(self._build_message, _split_into_batches(self._keys))
+
+    def find_geography_error(self, config: ServiceConfig) -> str | None:
+        try:
+            check_geographies([ApiKey(geographies=each) for each in +self._geography_counts], config)
+        except ConfigError as error:
+            return f"{config.security.api_keys_file}: {error}"
+        return None
 
     async def follow_file(self, send: Callable[[ApiKeys], None]) -> None:
         """Send each change. A key is granted or revoked once two consecutive reads agree about that key.
@@ -62,8 +72,11 @@ class KeyGrants:
 
     def _copy_keys(self, secrets: list[bytes]) -> None:
         for secret in secrets:
+            if old_key := self._keys.get(secret):
+                self._geography_counts[old_key.geographies] -= 1
             if key := self._file.keys.get(secret):
                 self._keys[secret] = key
+                self._geography_counts[key.geographies] += 1
             else:
                 del self._keys[secret]
 

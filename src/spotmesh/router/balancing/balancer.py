@@ -7,6 +7,7 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import REFUSAL_DEADLINE_S, ReplicaBounds
 from spotmesh.protocol.load import ClientShares
 from spotmesh.protocol.openai import CompletionRequest
+from spotmesh.router.auth.residency import Residency
 from spotmesh.router.balancing.affinity import ConversationKeys
 from spotmesh.router.balancing.cache_warming import CacheWarmer
 from spotmesh.router.balancing.capacity_rules import ADMITTED_CLIENT, CapacityRules, Client, Placement
@@ -14,6 +15,7 @@ from spotmesh.router.balancing.cell_links import OVERFLOW_COST_S, CellLinks
 from spotmesh.router.balancing.cells import CellPlan
 from spotmesh.router.balancing.long_prompts import assign_prefill_limits
 from spotmesh.router.balancing.request_choice import RequestChooser
+from spotmesh.router.balancing.resident_room import ResidentRoom
 from spotmesh.router.balancing.resume_choice import choose_resume_link
 from spotmesh.router.replicas.conversation_table import PlacementTable
 from spotmesh.router.replicas.fleet_load import (
@@ -34,11 +36,13 @@ class Balancer:
         self.keys = ConversationKeys(bounds.rated_streams)
         self.mean_rated_streams: float = bounds.rated_streams
         self.placements = PlacementTable()
+        self.residency = Residency(config)
         self._bounds = bounds
         self._first_token_s = config.replica.first_token_s
         self._rules = CapacityRules(config.limits.max_tokens)
-        self._cell = CellLinks()
+        self._cell = CellLinks(self.residency)
         self._chooser = RequestChooser(self._rules, self._cell)
+        self._resident_room = ResidentRoom(self.residency, self._rules)
         self._cache_warmer = CacheWarmer(config, bounds, self.placements, self._cell)
         self._link_set: set[ReplicaLink] = set()
 
@@ -49,6 +53,7 @@ class Balancer:
     def set_links(self, links: list[ReplicaLink]) -> None:
         """Call on every tick, and when a link opens or closes."""
         self.links, self._link_set = links, set(links)
+        self.residency.clear_selections()
         self._cell.set_links(links, has_reuse=self.keys.has_reuse)
         loads = [link.load for link in links]
         self._rules.can_absorb_handovers = can_absorb_handovers(loads)
@@ -56,6 +61,11 @@ class Balancer:
             update_relative_speeds(loads)
             self.mean_rated_streams = sum([load.bounds.rated_streams for load in loads]) / len(loads)
             assign_prefill_limits(links, compute_stream_utilization(loads))
+        self._resident_room.set_links(links)
+
+    def list_permitted_links(self, request: CompletionRequest) -> list[ReplicaLink]:
+        """Every choice for a request starts from these."""
+        return self.residency.select_links(request.api_key_id, self.links)
 
     def advance_lags(self, interval_s: float) -> None:
         for link in self.links:
@@ -77,11 +87,16 @@ class Balancer:
     def choose_for_request(self, request: CompletionRequest, client: Client) -> ReplicaLink | None:
         """Return a link whose agent will accept the request, or whose rejection can be handled in time."""
         placement = Placement(request, client, self._rules.estimate_output_tokens(request, 0))
-        return self._chooser.choose_link(self.links, placement, self._get_holder(request))
+        links = self.list_permitted_links(request)
+        link = self._chooser.choose_link(links, placement, self._get_holder(request))
+        if link and self._resident_room.alternatives:
+            return self._resident_room.choose_alternative(link, placement) or link
+        return link
 
     def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
         """A request that can no longer be refused in time uses the slack, as a resume does."""
-        request, elapsed_s, links = stream.request, time.monotonic() - stream.admitted_at, self.links
+        request, elapsed_s = stream.request, time.monotonic() - stream.admitted_at
+        links = self.list_permitted_links(request)
         if any(link is stream.failed_link and link.load.remaining_s != NO_NOTICE for link in links):
             # Only agents know all that prevents a handover, so the others under notice would reject it too.
             links = [link for link in links if link.load.remaining_s == NO_NOTICE] or links
@@ -93,7 +108,8 @@ class Balancer:
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
         """Resumes use the slack above the limits, and so go before new requests. Evictable ones do not."""
-        links = self.links if stream.is_resume else self._list_short_queues(stream, self.links)
+        links = self.list_permitted_links(stream.request)
+        links = links if stream.is_resume else self._list_short_queues(stream, links)
         if stream.is_evictable:
             links = [
                 link
@@ -106,11 +122,8 @@ class Balancer:
 
     def should_evict(self, stream: Stream) -> bool:
         """Return whether a stream that found no link is flex on a full fleet. Otherwise it can wait."""
-        return (
-            stream.is_evictable
-            and bool(self.links)
-            and not any(link.load.has_spare_streams(1) for link in self.links)
-        )
+        links = self.list_permitted_links(stream.request) if stream.is_evictable else []
+        return bool(links) and not any(link.load.has_spare_streams(1) for link in links)
 
     def handle_admission(self, stream: Stream) -> None:
         if key := stream.request.affinity_key:
@@ -136,7 +149,8 @@ class Balancer:
 
     def _get_holder(self, request: CompletionRequest) -> ReplicaLink | None:
         link = self.placements.get_holder(request.affinity_key) if request.affinity_key else None
-        return link if link in self._link_set else None
+        is_usable = link in self._link_set and link and self.residency.permits_link(request.api_key_id, link)
+        return link if is_usable else None
 
     def _list_short_queues(self, stream: Stream, links: list[ReplicaLink]) -> list[ReplicaLink]:
         """Return the links on which a request that is too old to refuse would start within the target."""

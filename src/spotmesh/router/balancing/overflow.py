@@ -1,12 +1,14 @@
 """Chooses an overflow agent for a request that no replica has room for."""
 
 from spotmesh.protocol.openai import CompletionRequest
+from spotmesh.router.auth.residency import Residency
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.replicas.load import FAR_DELAY_S
 
 
 class OverflowLinks:
-    def __init__(self) -> None:
+    def __init__(self, residency: Residency) -> None:
+        self._residency = residency
         self.links: list[ReplicaLink] = []
         """Those that take new streams."""
         self.affordable_share = 1.0
@@ -22,7 +24,7 @@ class OverflowLinks:
             return None
         links = [
             link
-            for link in self.links
+            for link in self._residency.select_links(request.api_key_id, self.links)
             if link is not failed_link
             and link.is_ready
             and link.load.stream_count + request.choice_count <= self.affordable_share * link.stream_limit

@@ -19,6 +19,7 @@ from spotmesh.router import errors
 from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S
 from spotmesh.router.auth.api_keys import describe_key
 from spotmesh.router.dispatch.dispatcher import Dispatcher
+from spotmesh.router.dispatch.resident_streams import relocate_streams
 from spotmesh.router.dispatch.resume_api import (
     ResumeApi,
     can_fail_over,
@@ -71,10 +72,13 @@ class Api:
         )
         self._admission = dispatcher.admission
         self._counters = dispatcher.counters
+        self._residency = dispatcher.residency
         self._serial_numbers = itertools.count(secrets.randbits(92) + (1 << 92))
 
     def set_config(self, config: ServiceConfig) -> None:
         self.limits, self._model_aliases = config.limits, config.model_aliases
+        self._residency.set_config(config)
+        relocate_streams(self._dispatcher)
 
     def set_keys(self, message: ApiKeys) -> None:
         self._keys.update({secret: secret in message.flex_keys for secret in message.keys})
@@ -83,6 +87,8 @@ class Api:
         for secret in message.keys | message.removed_keys:
             self._keys_with_options.pop(secret, None)
         self._keys_with_options.update(message.keys_with_options)
+        if self._residency.set_keys(message.keys, message.keys_with_options):
+            relocate_streams(self._dispatcher)
 
     def get_unready_reason(self) -> str | None:
         """A ledger outage is not a reason: requests without an ID are still served."""
@@ -124,6 +130,8 @@ class Api:
             request.secret, request.api_key = secret, describe_key(secret, is_flex=self._keys[secret])
             request.budget = self.memory.uploads_by_key_id[request.api_key.id]
             self._keyless_connections.pop(connection, None)
+            if secret in self._keys_with_options and (error := self._find_residency_error(request)):
+                raise error
         elif method != b"OPTIONS" and path not in routes.PROBE_PATHS:
             raise _create_key_error()
         elif headers.get(b"content-length", b"0") != b"0" or b"transfer-encoding" in headers:
@@ -144,6 +152,8 @@ class Api:
             request.api_key = self._keys_with_options.get(request.secret) or ApiKey(
                 request.api_key.id, is_flex
             )
+            if request.api_key.geographies is not None:
+                error = error or self._find_residency_error(request)
         elif request.secret and request.path not in routes.PROBE_PATHS:
             error = _create_key_error()
         elif connection.unsent and connection in self._keyless_connections:
@@ -206,6 +216,8 @@ class Api:
         tenant = Tenant(completion.api_key_id, completion.user)
         has_ledger = key is None or dispatcher.can_commit(key)
         link = admission.choose_link(completion, tenant, key) if has_ledger else errors.LEDGER_UNAVAILABLE
+        if (geographies := request.api_key.geographies) and not completion.is_flex:
+            self._counters.add_resident_attempt(geographies, demand_token_count, isinstance(link, ApiError))
         if isinstance(link, ApiError):
             self._counters.totals["prompt_tokens"] += demand_token_count
             self._reject_request(connection, request, link, completion, is_flex=completion.is_flex)
@@ -227,7 +239,9 @@ class Api:
             return
         self._admission.capacity.record_reconnect()
         try:
-            if refusal := self._resume_api.admit_reconnect(connection, request, key):
+            if refusal := self._find_residency_error(request) or self._resume_api.admit_reconnect(
+                connection, request, key
+            ):
                 self._reject_request(connection, request, refusal)
         except ApiError as raised:
             self._reject_request(connection, request, raised)
@@ -241,7 +255,8 @@ class Api:
             return
         completion = self._parse_request(request)
         on_result = partial(self._send_count, connection, request, completion)
-        TokenCount(connection, completion.body, on_result).start(self._dispatcher.balancer.links)
+        links = self._dispatcher.balancer.list_permitted_links(completion)
+        TokenCount(connection, completion, on_result).start(links)
 
     def _send_count(
         self,
@@ -259,6 +274,9 @@ class Api:
             connection.respond_error(result, _format_id_header(request))
         elif result is not None:
             connection.respond(200, result, _format_id_header(request))
+
+    def _find_residency_error(self, request: HttpRequest) -> ApiError | None:
+        return self._residency.find_router_error(request.api_key.id) if request.method == b"POST" else None
 
     def _should_fail_over(self, connection: HttpConnection, request: HttpRequest) -> bool:
         """This worker could still serve the request, with long gaps, so its refusal must never be late."""

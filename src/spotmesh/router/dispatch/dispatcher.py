@@ -49,7 +49,8 @@ class Dispatcher:
         self.send_queue = SendQueue(1 / config.replica.tokens_per_s)
         self.balancer = Balancer(config, self.bounds)
         self.placements = self.balancer.placements
-        self.overflow = OverflowLinks()
+        self.residency = self.balancer.residency
+        self.overflow = OverflowLinks(self.residency)
         self.admission = Admission(config, self.bounds, self.balancer, self.overflow, self.send_queue)
         self.links: set[ReplicaLink] = set()
         self._batches = BatchQueue(self.admission.poller)
@@ -57,7 +58,7 @@ class Dispatcher:
             config, self.admission, self.balancer, self.overflow, self.counters, self.links, self._batches
         )
         self.evacuator = Evacuator(config, self.balancer, self.resumer, self.links, self._batches)
-        self.reconnector = Reconnector(self.resumer, self.links)
+        self.reconnector = Reconnector(self.resumer, self.links, self.residency)
         self._heartbeats = Heartbeats(self.reconnector.streams, self.links)
         self.streams: set[Stream] = set()
         self.flex_stream_count = 0

@@ -5,9 +5,10 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from spotmesh.protocol.frames import Abandon
+from spotmesh.protocol.frames import Abandon, Cut
 from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router import errors
+from spotmesh.router.auth.residency import Residency
 from spotmesh.router.dispatch.resumption import Resumer
 from spotmesh.router.replicas.health import SILENCE_TIMEOUT_S
 from spotmesh.router.replicas.link import ReplicaLink
@@ -22,7 +23,7 @@ LinkCallback = Callable[[ReplicaLink | None], None]
 class Reconnector:
     """Implements ResumeRegistry."""
 
-    def __init__(self, resumer: Resumer, links: set[ReplicaLink]) -> None:
+    def __init__(self, resumer: Resumer, links: set[ReplicaLink], residency: Residency) -> None:
         self.streams: set[EnvelopeStream] = set()
         self.streams_by_handle: dict[bytes, EnvelopeStream] = {}
         """The ledger's client tracks commits by token, so a worker may have only one stream per handle."""
@@ -30,6 +31,7 @@ class Reconnector:
         """Returns the time until which the link is worth waiting for."""
         self._resumer = resumer
         self._links = links
+        self._residency = residency
         self._dials: dict[str, tuple[float, list[LinkCallback]]] = {}
         """By slot ID: the deadline, and the callers that wait."""
 
@@ -71,6 +73,10 @@ class Reconnector:
         with stream.isolate_errors():
             if link is None or link.health.silent_s > SILENCE_TIMEOUT_S:
                 self._resumer.continue_from_client(stream)
+            elif stream.reconnect and not self._residency.permits_link(stream.request.api_key_id, link):
+                # The key's limit has changed since the cursor was issued.
+                link.send(Abandon(stream.reconnect.cursor.handle))
+                self._resumer.handle_cut(stream, link, Cut(0, "not_retained"))
             else:
                 link.attach_stream(stream)
 

@@ -31,6 +31,10 @@ def iterate_attached_streams(link: ReplicaLink) -> Iterator[Stream]:
     return (stream for stream in list(link.streams.values()) if stream.link is link)
 
 
+def _has_stream_room(links: list[ReplicaLink]) -> bool:
+    return any(link.load.has_stream_room(1, link.load.bounds.max_streams) for link in links)
+
+
 class Resumer:
     def __init__(
         self,
@@ -210,7 +214,7 @@ class Resumer:
             return False
         self.assign_fleet_revision(stream)
         link = self.attribution.choose_resume_link(stream)
-        if link is None and not self._has_revision(stream.revision) and stream.discard_unseen_output():
+        if link is None and not self._has_revision(stream) and stream.discard_unseen_output():
             link = self.attribution.choose_resume_link(stream)
         if (link := link or self._choose_draining_link(stream)) is None:
             return False
@@ -220,13 +224,14 @@ class Resumer:
 
     def _choose_draining_link(self, stream: Stream) -> ReplicaLink | None:
         """At the end of a rollout, only draining replicas can continue an answer of the old revision."""
-        if not stream.token_count or self._has_revision(stream.revision):
+        if not stream.token_count or self._has_revision(stream):
             return None
         links = [
             link
             for link in self._links
             if link.is_draining
             and not link.is_overflow
+            and self._balancer.residency.permits_link(stream.request.api_key_id, link)
             and link.revision == stream.revision
             and not link.is_ejected
             and link.load.has_stream_room(stream.request.choice_count, link.load.bounds.max_streams)
@@ -235,11 +240,14 @@ class Resumer:
 
     def assign_fleet_revision(self, stream: Stream) -> None:
         """Any revision may continue an answer of the overflow endpoint."""
-        if stream.revision == OVERFLOW_REVISION and self._balancer.links:
-            stream.revision = min(self._balancer.links, key=lambda link: link.load.cost).revision
+        if stream.revision == OVERFLOW_REVISION and (
+            links := self._balancer.list_permitted_links(stream.request)
+        ):
+            stream.revision = min(links, key=lambda link: link.load.cost).revision
 
-    def _has_revision(self, revision: str) -> bool:
-        return any(link.revision == revision for link in self._balancer.links)
+    def _has_revision(self, stream: Stream) -> bool:
+        links = self._balancer.list_permitted_links(stream.request)
+        return any(link.revision == stream.revision for link in links)
 
     def _start_stream(self, stream: Stream, link: ReplicaLink) -> None:
         link.start_stream(stream)
@@ -265,8 +273,7 @@ class Resumer:
             if stream not in self._queue:
                 continue
             if has_room:
-                loads = (link.load for link in self._balancer.links)
-                has_room = any(load.has_stream_room(1, load.bounds.max_streams) for load in loads)
+                has_room = _has_stream_room(self._balancer.links)
             is_late = (
                 stream.request.is_streaming
                 and not stream.has_first_token
@@ -276,6 +283,9 @@ class Resumer:
                 stream.evict()
             elif not stream.is_resume and stream.admitted_at < expired_before + 2 * interval_s:
                 self._refuse_stream(stream)
-            elif is_late and (not has_room or (is_charged and not self.has_budget)):
+            elif is_late and (
+                not (has_room and _has_stream_room(self._balancer.list_permitted_links(stream.request)))
+                or (is_charged and not self.has_budget)
+            ):
                 # A prefill queue, in contrast, drains by itself, and a client's retry would wait for it too.
                 stream.fail_locally(errors.REPLICA_FAILED)

@@ -25,6 +25,7 @@ from spotmesh.router.admission.fair_share import normalize_to_range
 from spotmesh.router.balancing.cells import compute_link_budget
 from spotmesh.router.directory import CellPlan, DirectoryUpdate, ReplicaEntry
 from spotmesh.router.dispatch.dispatcher import Dispatcher
+from spotmesh.router.dispatch.resident_streams import count_resident_streams
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.replicas.load import NO_NOTICE
 from spotmesh.runtime.credentials import Credentials
@@ -115,7 +116,7 @@ class LinkSubset:
         self._link_budget = math.inf
         self._sampled_replica_count = 0
         """The ready replicas in the whole directory, extrapolated from the candidates that were dialed."""
-        self._size = 0.0
+        self._size = self._local_size = 0.0
         self._plan = CellPlan(frozenset(), 1, frozenset())
         self._cell_members: set[_Candidate] = set()
         self._has_joined_conversations: bool | None = None
@@ -188,12 +189,16 @@ class LinkSubset:
         due_candidates: list[_Candidate] = []
         sample: list[bool] = []
         regions: set[str] = set()
+        residency, local_count = self._dispatcher.residency, 0
+        local_size = self._update_local_size(min_count)
         for candidate in self._ranking:
             link = candidate.link
             # One link into every region lets the router verify the floor's regions.
-            is_first_in_region = self._verifies_floor and candidate.entry.region not in regions
+            is_required = self._verifies_floor and candidate.entry.region not in regions
+            is_local = local_count < local_size and residency.is_local_region(candidate.entry.region)
+            is_required |= is_local
             if link is None and (
-                (eligible_count >= size and not is_first_in_region)
+                (eligible_count >= size and not is_required)
                 or (not candidate.is_listed and candidate.needed_until < now)
             ):
                 continue
@@ -203,13 +208,14 @@ class LinkSubset:
             elif eligible_count < size:
                 sample.append(is_eligible)
             if link is not None:
-                link.is_retiring = eligible_count >= size * RETIREMENT_MARGIN and not is_first_in_region
+                link.is_retiring = eligible_count >= size * RETIREMENT_MARGIN and not is_required
                 if link.is_retiring and link.is_open and not link.streams and candidate.needed_until < now:
                     link.close()
             elif now >= candidate.retry_at:
                 due_candidates.append(candidate)
             if is_eligible:
                 eligible_count += 1
+                local_count += is_local
                 regions.add(candidate.entry.region)
         if due_candidates:
             self._dial_candidates(due_candidates)
@@ -294,6 +300,15 @@ class LinkSubset:
             size = max(size, min(1.1 * len(dispatcher.balancer.links), 8 * MIN_LINK_COUNT, self._link_budget))
         self._size = max(size, self._size * SIZE_DECAY_PER_UPDATE)
         return self._size
+
+    def _update_local_size(self, min_count: float) -> float:
+        """Return the links into this router's geography that keys with a residency limit need."""
+        if not self._dispatcher.residency.geographies_by_key_id:
+            return 0.0
+        stream_count = sum(count_resident_streams(self._dispatcher).values())
+        size = MAX_LINKS_PER_REPLICA * stream_count / self._dispatcher.balancer.mean_rated_streams
+        self._local_size = max(size, min_count / 2, self._local_size * SIZE_DECAY_PER_UPDATE)
+        return self._local_size
 
     def _dial_candidates(self, due: list[_Candidate]) -> None:
         """Regions share the retries, and replicas take turns, since a dial to a silent one takes seconds."""

@@ -5,7 +5,7 @@ import random
 from collections.abc import Callable, Sequence
 
 from spotmesh.protocol.frames import COUNT_TIMEOUT_S, Cut, Response
-from spotmesh.protocol.openai import ApiError
+from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors
 from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.replicas.link import ReplicaLink
@@ -18,10 +18,13 @@ class TokenCount:
     """Tries random replicas. on_result gets the reply's body or the error, or None if the client has left."""
 
     def __init__(
-        self, connection: HttpConnection, body: bytes, on_result: Callable[[bytes | ApiError | None], None]
+        self,
+        connection: HttpConnection,
+        request: CompletionRequest,
+        on_result: Callable[[bytes | ApiError | None], None],
     ) -> None:
         self._connection = connection
-        self._body = body
+        self._request = request
         self._on_result = on_result
         self._links: list[ReplicaLink] = []
         self._cancel_attempt: Callable[[], object] = lambda: None
@@ -41,7 +44,7 @@ class TokenCount:
     def _try_next_link(self, error: ApiError) -> None:
         while self._links:
             if (link := self._links.pop()).is_open:
-                self._cancel_attempt = link.count_tokens(self._body, self._handle_reply)
+                self._cancel_attempt = link.count_tokens(self._request, self._handle_reply)
                 return
         self._finish(error)
 

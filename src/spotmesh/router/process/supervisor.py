@@ -244,7 +244,8 @@ class Supervisor:
 
     def _list_file_errors(self) -> list[str]:
         usage_error = self._usage.get_error() if self._usage else None
-        return [*self._key_grants.errors[:1], *filter(None, [usage_error])]
+        geography_error = self._key_grants.find_geography_error(self._config)
+        return [*self._key_grants.errors[:1], *filter(None, [geography_error, usage_error])]
 
     def _list_warnings(self) -> list[str]:
         warnings = [self._follower.error, self._certificate_expiry.get_warning()]

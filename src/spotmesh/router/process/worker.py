@@ -21,6 +21,7 @@ from spotmesh.router.dispatch.api import Api
 from spotmesh.router.dispatch.checkpoint_backups import CheckpointBackups
 from spotmesh.router.dispatch.dispatcher import Dispatcher
 from spotmesh.router.dispatch.overflow_links import maintain_overflow_links
+from spotmesh.router.dispatch.resident_streams import count_resident_streams
 from spotmesh.router.dispatch.subset import LinkSubset
 from spotmesh.router.http.tls_handshake import ClientTls
 from spotmesh.router.process.listener import Listener
@@ -93,6 +94,7 @@ class Worker:
         self._credentials = load_credentials(config.security)
         self._tls = ClientTls(router.tls) if router.tls else None
         self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials, name))
+        self.dispatcher.residency.router_region = router.region
         if config.usage_records is not None:
             self.dispatcher.usage_recorder = UsageRecorder(create_buffer(config.usage_records, name))
         admin_token = read_secrets(config.security.admin_token_file)[0]
@@ -264,6 +266,7 @@ class Worker:
                 is_ledger_responsive=dispatcher.ledger.is_responsive(),
                 overflow_stream_count=sum(len(link.streams) for link in dispatcher.links if link.is_overflow),
                 overflow_stream_limit=dispatcher.overflow.stream_limit,
+                resident_stream_counts=count_resident_streams(dispatcher),
             )
         )
         dispatcher.counters.clear()

@@ -6,8 +6,9 @@ objects that it touches. In the usual case it touches only the client's socket.
 
 import asyncio
 import itertools
+import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Protocol, cast
 
@@ -34,8 +35,10 @@ from spotmesh.protocol.frames import (
 )
 from spotmesh.protocol.ledger import CheckpointBackup
 from spotmesh.protocol.load import Status
+from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.protocol.replicas import OVERFLOW_SLOT_PREFIX
 from spotmesh.protocol.slot_credentials import is_slot_credential
+from spotmesh.router.auth.residency import Residency
 from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.http.tls_handshake import clear_tls_error
 from spotmesh.router.replicas.conversation_table import PlacementTable
@@ -49,10 +52,13 @@ from spotmesh.runtime.link import Link
 TRANSCRIPT_BATCH_SIZE = 32
 """Frames whose entries go to their streams together, so that a stream is loaded once for all of them."""
 
+logger = logging.getLogger(__name__)
+
 
 class LinkOwner(Protocol):
     bounds: ReplicaBounds
     placements: PlacementTable
+    residency: Residency
     send_queue: SendQueue
 
     def check_pause(self) -> None: ...
@@ -118,6 +124,23 @@ class ReplicaLink(Link[AgentFrame]):
     def is_ejected(self) -> bool:
         return self.health.is_ejected
 
+    def send(self, message: object) -> None:
+        if not self._owner.residency.geographies_by_key_id or self._check_residency(message):
+            super().send(message)
+
+    def send_together(self, messages: Iterable[object]) -> None:
+        is_limited = self._owner.residency.geographies_by_key_id
+        super().send_together(filter(self._check_residency, messages) if is_limited else messages)
+
+    def _check_residency(self, message: object) -> bool:
+        """Every prompt leaves the router here. One that its key forbids on this link is rejected locally."""
+        if self._owner.residency.permits_message(message, self):
+            return True
+        logger.error("withheld a %s from %s: its key's geographies exclude it", type(message), self.slot_id)
+        if stream_id := getattr(message, "stream_id", None):
+            asyncio.get_running_loop().call_soon(self._route_stream_message, Cut(stream_id, "rejected"))
+        return False
+
     def start_stream(self, stream: Stream) -> None:
         request, stream_id = stream.request, next(self._stream_ids)
         stream.attach(self, stream_id)
@@ -149,11 +172,13 @@ class ReplicaLink(Link[AgentFrame]):
         self.streams[stream_id] = stream
         self.send(stream.attach_retained(self, stream_id))
 
-    def count_tokens(self, body: bytes, on_reply: Callable[[Response | Cut], None]) -> Callable[[], object]:
+    def count_tokens(
+        self, request: CompletionRequest, on_reply: Callable[[Response | Cut], None]
+    ) -> Callable[[], object]:
         """Return a function that discards the reply."""
         stream_id = next(self._stream_ids)
         self._count_callbacks[stream_id] = on_reply
-        self.send(CountTokens(stream_id, body))
+        self.send(CountTokens(stream_id, request.body, request.api_key_id))
         return partial(self._count_callbacks.pop, stream_id, None)
 
     def cancel_stream(self, stream: Stream, *, may_reconnect: bool = False) -> None:
@@ -202,11 +227,7 @@ class ReplicaLink(Link[AgentFrame]):
         if message.stream_ids:
             self._accept_outputs(message)
         for stream_message in message.messages:
-            if stream := self.streams.get(stream_message.stream_id):
-                with stream.isolate_errors():
-                    self._apply_stream_message(stream, stream_message)
-            elif on_reply := self._count_callbacks.pop(stream_message.stream_id, None):
-                on_reply(cast(Response | Cut, stream_message))
+            self._route_stream_message(stream_message)
 
     def send_chunks(self) -> None:
         outputs, self._queued_outputs, self._is_queued = self._queued_outputs, {}, False
@@ -286,6 +307,13 @@ class ReplicaLink(Link[AgentFrame]):
                 self._senders[stream_id] = send
             else:
                 self._senders.pop(stream_id, None)
+
+    def _route_stream_message(self, message: StreamMessage) -> None:
+        if stream := self.streams.get(message.stream_id):
+            with stream.isolate_errors():
+                self._apply_stream_message(stream, message)
+        elif on_reply := self._count_callbacks.pop(message.stream_id, None):
+            on_reply(cast(Response | Cut, message))
 
     def _apply_stream_message(self, stream: Stream, message: StreamMessage) -> None:
         if isinstance(message, Finish):

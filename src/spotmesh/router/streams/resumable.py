@@ -133,7 +133,8 @@ class ResumableStream(EnvelopeStream):
         super().attach(link, stream_id)
         self.handle, self.attach_number = self.reconnect.cursor.handle, self.reconnect.attach_number
         is_recent = self.reconnect.age_s < RETENTION_S
-        return Attach(stream_id, self.handle, self.reconnect.offset, self.attach_number, is_recent)
+        offset, api_key_id = self.reconnect.offset, self.request.api_key_id
+        return Attach(stream_id, self.handle, offset, self.attach_number, is_recent, api_key_id)
 
     def accept_replay(self, attached: Attached) -> None:
         self.transcript[:], self.client_transcript_size = attached.transcript, attached.client_transcript_size

@@ -27,6 +27,14 @@ class Counters(msgspec.Struct):
     events: dict[Outcome, list[RequestEvent]] = msgspec.field(default_factory=lambda: defaultdict(list))
     """For the supervisor to log: a write to a full pipe would block all of the worker's streams."""
     dropped_event_count: int = 0
+    resident_refusals: dict[str, int] = msgspec.field(default_factory=lambda: defaultdict(int))
+    resident_prompt_tokens: dict[str, int] = msgspec.field(default_factory=lambda: defaultdict(int))
+    """Both as in DemandReport."""
+
+    def add_resident_attempt(self, geographies: tuple[str, ...], token_count: int, is_refused: bool) -> None:
+        name = ",".join(geographies)
+        self.resident_refusals[name] += is_refused
+        self.resident_prompt_tokens[name] += token_count
 
     def log_request(
         self,
@@ -95,4 +103,5 @@ class Counters(msgspec.Struct):
         self.ttft_sum_s = 0.0
 
     def _get_tables(self) -> tuple[dict[str, int], ...]:
-        return self.totals, self.errors, self.refusals, self.failures
+        resident_tables = self.resident_refusals, self.resident_prompt_tokens
+        return self.totals, self.errors, self.refusals, self.failures, *resident_tables

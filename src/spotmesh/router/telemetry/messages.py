@@ -61,6 +61,8 @@ class WorkerReport(msgspec.Struct):
     is_ledger_responsive: bool
     overflow_stream_count: int = 0
     overflow_stream_limit: int = 0
+    resident_stream_counts: dict[str, int] = {}
+    """As in DemandReport."""
 
 
 SupervisorMessage = ApiKeys | DirectoryUpdate | Isolation | LiveSettings | ReloadCertificates

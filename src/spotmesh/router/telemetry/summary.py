@@ -1,6 +1,7 @@
 """A router's health and demand, derived from its workers' reports. Performs no I/O."""
 
 import statistics
+from collections import Counter
 from collections.abc import Collection
 
 from spotmesh.config.service import ServiceConfig
@@ -143,4 +144,9 @@ class RouterSummary:
             is_saturated=sum(report.load for report in self._reports) > len(self._reports),
             overflow_stream_count=sum(report.overflow_stream_count for report in self._reports),
             overflow_stream_limit=min((report.overflow_stream_limit for report in self._reports), default=0),
+            resident_stream_counts=sum(
+                (Counter(report.resident_stream_counts) for report in self._reports), Counter[str]()
+            ),
+            resident_refusal_counts=counters.resident_refusals,
+            resident_prompt_token_counts=counters.resident_prompt_tokens,
         )

@@ -18,6 +18,7 @@ from spotmesh.sim.check.histories import read_histories
 from spotmesh.sim.check.overflow import measure_overflow
 from spotmesh.sim.check.report import PROMISES, Report, ReportFields, Violations, compute_ratio
 from spotmesh.sim.check.requests import RequestScores
+from spotmesh.sim.check.residency_promise import ResidencyPromise
 from spotmesh.sim.check.resources import score_resources
 from spotmesh.sim.check.run import Run, load_run
 from spotmesh.sim.check.slot_promises import check_no_double_launch, check_no_untracked
@@ -53,9 +54,9 @@ def check_run(directories: Sequence[Path], *, draws_timeline: bool = True) -> Re
 def _build_report(run: Run, machines: list[Machine]) -> Report:
     violations = Violations()
     fault_index, fault_scores = FaultIndex(run, machines), FaultScores(run)
-    stalls = StallIndex(run)
+    stalls, residency = StallIndex(run), ResidencyPromise(run, violations)
     readers = fault_index.add_engine_log, fault_scores.add_engine_log, stalls.add_engine_log
-    fields = _scan_engine_logs(run, machines, readers)
+    fields = _scan_engine_logs(run, machines, [*readers, residency.add_engine_log])
     delays = DelayAttribution(run, machines, stalls)
     chain_promises = ChainPromises(run, violations)
     scores, stream_promises = RequestScores(run), StreamPromises(run, violations)
@@ -67,13 +68,15 @@ def _build_report(run: Run, machines: list[Machine]) -> Report:
         delays.add_history(history, exposure)
         stream_promises.add_history(history, exposure)
         capacity.add_history(history)
+        residency.add_history(history)
     load = compute_offered_load(run.scenario)
     fields |= scores.finish(capacity) | capacity.finish() | stream_promises.finish()
     fields |= chain_promises.finish() | fault_scores.finish() | delays.finish()
     fields |= score_time_use(run, machines, stalls, delays.counts_by_host)
     fields |= check_replica_floor(run, machines, violations) | check_no_untracked(run, machines, violations)
     check_no_double_launch(machines, violations)
-    overflow = measure_overflow(run)
+    overflow = measure_overflow(run, residency.add_engine_log)
+    fields |= residency.finish()
     fields["generated_tokens"] += overflow.token_count
     fields |= score_cost(run, machines, load, scores.served_stream_s, overflow.stream_s)
     fields |= score_launches(run, machines) | score_resources(run)

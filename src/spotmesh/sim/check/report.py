@@ -16,6 +16,7 @@ PROMISES = (
     "replica_floor",
     "no_untracked",
     "no_double_launch",
+    "residency",
 )
 MAX_EXAMPLES = 5
 MILLION = 1e6
@@ -243,6 +244,8 @@ class Report(msgspec.Struct, kw_only=True):
     engine_health_failures: int
     max_prefill_wait_s: float
     """The longest wait in an engine, for the prefill queue or for KV memory."""
+    resident_prompts: int = 0
+    """Engines got this many prompts of clients with a residency limit."""
     kv_waits: int = 0
     """Requests that waited in an engine for KV memory."""
     survivor_terminations: int

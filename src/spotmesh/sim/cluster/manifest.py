@@ -6,10 +6,10 @@ import msgspec
 
 from spotmesh.runtime.admin import get_admin_url
 from spotmesh.runtime.certificates import create_file
-from spotmesh.runtime.credentials import read_secrets
 from spotmesh.sim.cluster.host import HostProcesses
 from spotmesh.sim.cluster.plan import RunPlan
 from spotmesh.sim.cluster.processes import list_group_members
+from spotmesh.sim.cluster.secrets import read_api_key
 from spotmesh.sim.records import RouterEndpoint, RunMetadata
 
 
@@ -50,7 +50,7 @@ def _get_router_url(plan: RunPlan, name: str) -> str:
 def write_run_metadata(plan: RunPlan, time_zero: float) -> None:
     metadata = RunMetadata(
         start_time=time_zero,
-        api_key=read_secrets(plan.config.security.api_keys_file)[0],
+        api_key=read_api_key(plan.config.security.api_keys_file),
         model=plan.config.model,
         routers=[
             RouterEndpoint(
@@ -85,7 +85,7 @@ def write_manifest(host: HostProcesses, time_zero: float) -> ClusterManifest:
     security = plan.config.security
     groups = list_group_members(pids.values())
     manifest = ClusterManifest(
-        api_key=read_secrets(security.api_keys_file)[0],
+        api_key=read_api_key(security.api_keys_file),
         model=plan.config.model,
         routers=[
             RouterEntry(

@@ -138,6 +138,7 @@ def prepare_run(scenario: Scenario, options: RunOptions) -> Iterator[RunPlan]:
             options.hosts.secrets_directory if options.hosts else None,
             [LOOPBACK_HOST, *(host.address for host in layout.hosts.values())],
             has_tls=settings.tls or options.hosts is not None,
+            resident_geographies=scenario.traffic.residency,
         )
         config = derive_service_config(
             scenario,

@@ -3,15 +3,17 @@
 import dataclasses
 import secrets
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.security import CertificateConfig, SecurityConfig
+from spotmesh.router.auth.api_keys import load_api_keys
 from spotmesh.runtime.certificates import create_authority, create_file, load_authority
 from spotmesh.runtime.credentials import read_secrets
+from spotmesh.sim.records.types import derive_resident_key
 
 TOKEN_FILE_NAMES = ("cluster-token", "admin-token", "api-keys")
 
@@ -26,6 +28,11 @@ class RunSecrets:
     ca_file: str
 
 
+def read_api_key(api_keys_file: str) -> str:
+    """Return the key of the clients without a residency limit."""
+    return next(iter(load_api_keys(api_keys_file))).decode()
+
+
 def create_shared_secrets(directory: Path) -> None:
     """Write what all hosts of a run must share: the tokens and the certificate authority."""
     try:
@@ -38,7 +45,12 @@ def create_shared_secrets(directory: Path) -> None:
 
 
 def prepare_secrets(
-    directory: Path, shared_directory: Path | None, addresses: Sequence[str], *, has_tls: bool
+    directory: Path,
+    shared_directory: Path | None,
+    addresses: Sequence[str],
+    *,
+    has_tls: bool,
+    resident_geographies: Iterable[str] = (),
 ) -> RunSecrets:
     """Fill directory with this host's secrets. Without shared_directory, the secrets are new."""
     shutil.rmtree(directory, ignore_errors=True)
@@ -53,6 +65,11 @@ def prepare_secrets(
         authority = dataclasses.replace(load_authority(shared_directory), directory=directory)
         shutil.copy(shared_directory / "ca.crt", directory)
     cluster_token_file, admin_token_file, api_keys_file = (str(directory / name) for name in TOKEN_FILE_NAMES)
+    api_key = read_api_key(api_keys_file)
+    with open(api_keys_file, "a") as file:
+        file.writelines(
+            f"{derive_resident_key(api_key, name)} geography={name}\n" for name in resident_geographies
+        )
     security = replica_security = SecurityConfig(cluster_token_file, admin_token_file, api_keys_file)
     if has_tls:
         security = msgspec.structs.replace(security, tls=authority.issue_node_certificate("node", addresses))

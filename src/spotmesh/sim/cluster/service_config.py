@@ -75,6 +75,7 @@ def _derive_overflow_config(scenario: Scenario, layout: Layout) -> OverflowConfi
         return None
     return OverflowConfig(
         url="http://127.0.0.1:9",  # Unused: the simulated endpoint runs inside its agents.
+        geography=scenario.overflow_geography,
         max_streams=scenario.overflow.max_streams,
         price_ratio=scenario.overflow.price_ratio,
         agents={

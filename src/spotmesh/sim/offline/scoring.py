@@ -77,6 +77,26 @@ def _list_overflow_shares(
     return np.take(shares, np.searchsorted(times, np.arange(second_count), side="right") - 1)
 
 
+def _compute_resident_shortfall(
+    scenario: Scenario, load: OfferedLoad, fleet: SimulatedFleet
+) -> NDArray[np.float64]:
+    """Return, for each second, the demand with a residency limit above its geography's ready capacity."""
+    config, second_count = derive_fleet_config(scenario), len(load.demand_replicas)
+    shortfall = np.zeros(second_count)
+    for name in scenario.traffic.residency:
+        intervals = [
+            (start, end, config.get_capacity_units(machine.offering.machine_type))
+            for start, end, machine in fleet.list_ready_intervals()
+            if scenario.regions[machine.offering.region].geography == name
+        ]
+        capacity = _sum_per_second(intervals, second_count)
+        if scenario.overflow_geography == name:
+            capacity += get_overflow_units(scenario) * _list_overflow_shares(scenario, fleet, second_count)
+        shares = [scenario.traffic.get_resident_shares(second)[name] for second in range(second_count)]
+        shortfall += np.maximum(load.demand_replicas * shares - capacity, 0)
+    return shortfall
+
+
 def score_run(scenario: Scenario, load: OfferedLoad, fleet: SimulatedFleet) -> Result:
     config, needed, start_s = derive_fleet_config(scenario), load.needed_replicas, scenario.score_from_s
     scored = slice(int(start_s), None)
@@ -105,6 +125,7 @@ def score_run(scenario: Scenario, load: OfferedLoad, fleet: SimulatedFleet) -> R
         excess, get_overflow_units(scenario) * _list_overflow_shares(scenario, fleet, len(needed))
     )
     unserved = np.maximum(excess - overflow, floor - machine_counts)
+    unserved = np.maximum(unserved, _compute_resident_shortfall(scenario, load, fleet))
     bills: defaultdict[tuple[str, str], float] = defaultdict(float)
     for market in fleet.markets.values():
         for key, charge in market.compute_bills(scenario.duration_s, start_s).items():

@@ -88,6 +88,7 @@ def _measure_demand(
         weight * float(load.stream_counts[start:end].sum()),
         weight * float(load.prompt_tokens_per_s[start:end].sum()),
         scenario.traffic.get_origin_shares(end),
+        resident_shares=scenario.traffic.get_resident_shares(end),
     )
 
 

@@ -15,6 +15,8 @@ HEADER = struct.Struct("<QQQQ")
 """Tokens generated, records written, prompt tokens, and how many of those were cached."""
 RECORD = struct.Struct("<BdQf")
 RECORD_FIELDS = [("kind", "u1"), ("time", "<f8"), ("request_key", "<u8"), ("delay_s", "<f4")]
+RESIDENCY_FIELD = b'{"simulated_residency":'
+"""Begins the body of a client with a residency limit. Its value indexes Scenario.geographies."""
 _COUNTER = struct.Struct("<Q")
 _PROMPT_COUNTERS = struct.Struct("<QQ")
 
@@ -44,6 +46,8 @@ class EngineEvent(enum.IntEnum):
     """The process, which the engine shares with its agent, ran a timer delay_s late."""
     SLOW_FLUSH = 15
     """The request's worker has asked for its tokens only every delay_s. Repeated while that lasts."""
+    RESIDENT_PROMPT = 16
+    """Any request, also for warming, whose body has RESIDENCY_FIELD. delay_s is that field's value."""
 
 
 def compute_request_key(request_id: str) -> int:

@@ -53,6 +53,8 @@ class Flag(enum.IntEnum):
     """The role, the finish_reason, or a tool call's index, ID, type or name."""
     FLEX = 128
     RESUMING = 256
+    RESIDENT = 512
+    """Its API key is limited to its origin."""
 
 
 WRONG_FLAGS = Flag.WRONG_TEXT | Flag.WRONG_USAGE | Flag.WRONG_LABELS
@@ -85,9 +87,11 @@ class AttemptRecord(NamedTuple):
     """As the response's usage says."""
     max_gap_end_s: float = 0.0
     """When the longest gap ended, from due_s."""
+    origin_index: int = 0
+    """In Scenario.geographies."""
 
 
-_FIELD_CODES = "QdfffffIIIIIHHBHBIf"
+_FIELD_CODES = "QdfffffIIIIIHHBHBIfH"
 RECORD = struct.Struct("<" + _FIELD_CODES)
 RECORD_FIELDS = [(name, "<" + code) for name, code in zip(AttemptRecord._fields, _FIELD_CODES, strict=True)]
 

@@ -52,6 +52,11 @@ class RunMetadata(Record, frozen=True, kw_only=True):
     """False, for benchmarks: clients open a connection per attempt."""
 
 
+def derive_resident_key(api_key: str, geography: str) -> str:
+    """Return the API key of the clients that are limited to geography."""
+    return f"{api_key}-{geography}"
+
+
 class RunEnd(Record, frozen=True):
     time: float
     """Faults, samples and audit logs are whole up to this time."""

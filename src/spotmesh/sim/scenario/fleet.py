@@ -57,6 +57,7 @@ def derive_fleet_config(scenario: Scenario, market_addresses: Mapping[str, str] 
         min_regions=service.min_regions,
         max_replicas=service.max_replicas,
         initial_replicas=initial_load if service.initial_replicas is None else service.initial_replicas,
+        initial_resident_shares=scenario.traffic.get_resident_shares(0),
         replica=_derive_replica_config(replica),
         machine_types={
             name: MachineTypeConfig(_derive_replica_config(get_replica_spec(scenario, name)))

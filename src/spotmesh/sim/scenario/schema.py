@@ -162,6 +162,8 @@ class TrafficSpec(Spec, frozen=True, kw_only=True):
     disconnect_share: Share = 0.0
     slow_reader_share: Share = 0.0
     resuming_share: Share = 0.0
+    residency: dict[Name, Share] = {}
+    """By origin, the share of its clients whose API key is limited to it."""
 
     def __post_init__(self) -> None:
         curves = {f"origins.{name}": curve for name, curve in self.get_origin_curves().items()}
@@ -173,6 +175,8 @@ class TrafficSpec(Spec, frozen=True, kw_only=True):
         for time_s in {0.0, *(time_s for curve in curves.values() for time_s, _ in curve)}:
             if not any(interpolate_curve(curve, time_s) for curve in curves.values()):
                 raise ValueError(f"origins has no positive weight at time {time_s:g}")
+        if unknown_names := self.residency.keys() - self.origins.keys():
+            raise ValueError(f"residency names {sorted(unknown_names)}, which origins lacks")
         if not any(self.kinds.values()):
             raise ValueError("kinds has no positive weight")
 
@@ -206,6 +210,10 @@ class TrafficSpec(Spec, frozen=True, kw_only=True):
         total_weight = sum(weights.values())
         return {name: weight / total_weight for name, weight in weights.items()}
 
+    def get_resident_shares(self, time_s: float) -> dict[str, float]:
+        """Return the share of all requests that is limited to each geography."""
+        return {name: share * self.get_origin_shares(time_s)[name] for name, share in self.residency.items()}
+
 
 class Scenario(Spec, frozen=True, kw_only=True):
     name: Annotated[str, msgspec.Meta(min_length=1)]
@@ -237,6 +245,13 @@ class Scenario(Spec, frozen=True, kw_only=True):
     @property
     def geographies(self) -> list[str]:
         return sorted({region.geography for region in self.regions.values()})
+
+    @property
+    def overflow_geography(self) -> str | None:
+        """None without an overflow endpoint."""
+        if self.overflow is None:
+            return None
+        return self.overflow.geography or next(iter(self.regions.values())).geography
 
     @property
     def min_tokens_per_s(self) -> float:

@@ -57,6 +57,8 @@ class Arrival(NamedTuple):
     """The client stops reading for a while after this many tokens. 0: never."""
     resumes: bool = False
     """The client has the shipped transport."""
+    is_resident: bool = False
+    """The client's API key is limited to `geography`."""
 
 
 class _Slice(NamedTuple):
@@ -136,6 +138,7 @@ class ArrivalSchedule:
         hangs_up = manner < traffic.disconnect_share
         kinds = _choose_indexes(self._kind_bounds, own.kind_draws)
         is_completion = (kinds == Kind.TEXT) & (endpoint < COMPLETIONS_SHARE) & (self._users is None)
+        resident_shares = np.array([traffic.residency.get(name, 0.0) for name in share.router_geographies])
         columns = (
             own.due_s,
             own.seeds,
@@ -154,6 +157,7 @@ class ArrivalSchedule:
             position_tokens * hangs_up,
             position_tokens * (~hangs_up & (manner >= 1 - traffic.slow_reader_share)),
             draw_for_users(own.users, 2) < traffic.resuming_share,
+            draw_for_users(own.users, 3) < resident_shares[own.router_indexes],
         )
         return list(map(Arrival._make, zip(*(column.tolist() for column in columns), strict=True)))
 

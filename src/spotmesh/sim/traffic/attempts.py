@@ -46,7 +46,7 @@ class Attempt:
 
 
 def create_attempt_record(
-    attempt: Attempt, exchange: Exchange, *, has_emulated_delays: bool
+    attempt: Attempt, exchange: Exchange, *, has_emulated_delays: bool, origin_index: int = 0
 ) -> AttemptRecord:
     assert exchange.ending is not None
     request, arrival = attempt.request, attempt.request.arrival
@@ -63,6 +63,8 @@ def create_attempt_record(
         flags |= Flag.SLOW_READER
     if arrival.resumes:
         flags |= Flag.RESUMING
+    if arrival.is_resident:
+        flags |= Flag.RESIDENT
     if exchange.status != 200 and parse_retry_after(exchange.headers) is not None:
         flags |= Flag.HAS_RETRY_AFTER
     first_content_time = exchange.first_token_time if received_tokens else math.nan
@@ -90,4 +92,5 @@ def create_attempt_record(
         kind=arrival.kind,
         cached_tokens=cached_tokens,
         max_gap_end_s=exchange.max_gap_end_time - request.due_time,
+        origin_index=origin_index,
     )

@@ -78,6 +78,7 @@ class Clients:
             for router in metadata.routers
         ]
         self._routers = routers
+        self._origin_indexes = {name: index for index, name in enumerate(scenario.geographies)}
         self._forward_arrival = forward_arrival
         self._watcher = ArrivalWatcher()
         self._exchanges: set[Exchange] = set()
@@ -295,7 +296,10 @@ class Clients:
     def _record_attempt(self, attempt: Attempt, exchange: Exchange, chain: Sequence[ExchangeRecord]) -> int:
         """Return the outcome."""
         record = create_attempt_record(
-            attempt, exchange, has_emulated_delays=self._metadata.has_emulated_delays
+            attempt,
+            exchange,
+            has_emulated_delays=self._metadata.has_emulated_delays,
+            origin_index=self._origin_indexes[attempt.request.arrival.geography],
         )
         self._history.write(record, chain)
         request = attempt.request

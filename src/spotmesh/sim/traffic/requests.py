@@ -6,7 +6,9 @@ import msgspec
 
 from spotmesh.protocol.envelope import RESUME_HEADER
 from spotmesh.sim.records import RunMetadata
+from spotmesh.sim.records.engine_log import RESIDENCY_FIELD
 from spotmesh.sim.records.history import Kind
+from spotmesh.sim.records.types import derive_resident_key
 from spotmesh.sim.scenario import Scenario
 from spotmesh.sim.traffic.arrivals import Arrival
 from spotmesh.sim.traffic.attempts import Request
@@ -36,6 +38,7 @@ class RequestEncoder:
     def __init__(self, scenario: Scenario, metadata: RunMetadata) -> None:
         self._is_streaming = metadata.is_streaming
         self._answer_limit = scenario.traffic.answer_limit
+        self._geographies = scenario.geographies
         self._prompts = PromptWriter(scenario)
         common_fields: dict[str, object] = {"model": metadata.model}
         if metadata.is_streaming:
@@ -45,11 +48,14 @@ class RequestEncoder:
             for kind, fields in _KIND_FIELDS.items()
             for is_flex, tier_fields in ((False, {}), (True, {"service_tier": "flex"}))
         }
-        self._headers = b"Authorization: Bearer %b\r\nContent-Type: application/json\r\n" % (
-            metadata.api_key.encode()
-        )
+        template = b"Authorization: Bearer %b\r\nContent-Type: application/json\r\n"
         if not metadata.reuses_connections:
-            self._headers += b"Connection: close\r\n"
+            template += b"Connection: close\r\n"
+        self._headers = template % metadata.api_key.encode()
+        self._resident_headers = {
+            name: template % derive_resident_key(metadata.api_key, name).encode()
+            for name in scenario.traffic.residency
+        }
 
     def create_expected_answer(self, arrival: Arrival) -> ExpectedAnswer:
         prompt = self._prompts.create_prompt(arrival)
@@ -68,8 +74,11 @@ class RequestEncoder:
         length_field = b""
         if self._answer_limit is not None:
             length_field = _LENGTH_FIELD % (arrival.output_tokens, len(prompt))
+        start = self._body_starts[arrival.kind, arrival.is_flex]
+        if arrival.is_resident:
+            start = b"%b%d,%b" % (RESIDENCY_FIELD, self._geographies.index(arrival.geography), start[1:])
         return b'%b,"user":"tenant-%d","max_tokens":%d,%b%b}' % (
-            self._body_starts[arrival.kind, arrival.is_flex],
+            start,
             arrival.tenant,
             self._answer_limit or arrival.output_tokens,
             length_field,
@@ -79,8 +88,9 @@ class RequestEncoder:
     def encode_request(
         self, authority: bytes, request: Request, body: bytes, resume_header: str = ""
     ) -> bytes:
-        path = b"chat/completions" if request.arrival.is_chat else b"completions"
-        headers = self._headers
+        arrival = request.arrival
+        path = b"chat/completions" if arrival.is_chat else b"completions"
+        headers = self._resident_headers[arrival.geography] if arrival.is_resident else self._headers
         if resume_header:
             headers += f"{RESUME_HEADER}: {resume_header}\r\n".encode()
         return (

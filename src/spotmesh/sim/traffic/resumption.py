@@ -5,7 +5,7 @@ A read only appends its bytes, as for any client. They reach the transport's par
 
 import random
 import zlib
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from spotmesh.client.call import Exchange as ExchangePlan
 from spotmesh.client.call import ResumableCall
@@ -33,7 +33,9 @@ class _ScenarioRouters(RouterPool):
     def __len__(self) -> int:
         return self._selector.router_count
 
-    def choose_router(self, now: float, tried_urls: Sequence[str]) -> str:
+    def choose_router(
+        self, now: float, tried_urls: Sequence[str], excluded_urls: Set[str] = frozenset()
+    ) -> str:
         if self._is_first_exchange:
             self._is_first_exchange = False
             return str(self._router_index)
@@ -42,6 +44,7 @@ class _ScenarioRouters(RouterPool):
         excluded_indexes = round_indexes.union(self._request.failed_routers)
         if len(excluded_indexes) == len(self):
             excluded_indexes = round_indexes
+        excluded_indexes.update(map(int, excluded_urls))
         return str(self._selector.choose_router(self._request.arrival, self._router_index, excluded_indexes))
 
     def has_alternative(self, url: str, now: float) -> bool:

@@ -44,9 +44,11 @@ class RouterSelector:
         """Return a router that has not failed this request, if there is one.
 
         A static client keeps previous_index, and otherwise prefers its own geography. So does a weighted
-        client while no router is ready.
+        client while no router is ready. A client with a residency limit uses only its own geography.
         """
         groups = self._router_groups[arrival.geography]
+        if arrival.is_resident:
+            groups = groups[:1]
         if failed_indexes:
             groups = [[index for index in group if index not in failed_indexes] for group in groups]
         if self._load_balancer:
