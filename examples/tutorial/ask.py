@@ -24,7 +24,7 @@ client = openai.OpenAI(
 stream = client.chat.completions.create(
     model="smollm",
     messages=[{"role": "user", "content": "Write a Python class for a stack, and explain it."}],
-    max_tokens=200,
+    max_tokens=120,
     temperature=0,
     stream=True,
 )

@@ -2,25 +2,28 @@
 name: tutorial
 model: smollm
 
-# Keep one replica ready in each of two regions. Never run more than six machines.
+# Keep one replica ready in each of two regions. Never run more than four machines.
 min_ready_replicas: 2
 min_regions: 2
-max_replicas: 6
+max_replicas: 4
 
-# What one replica can do. These figures fit a small model on two CPU cores.
+# Refuse a request whose first token would take longer than this.
+ttft_target_s: 5
+
+# What one replica can do. These figures fit a small model on one busy CPU core.
 replica:
-  load_time_s: 30
-  rated_streams: 4
-  tokens_per_s: 10
-  first_token_s: 0.5
-  prefill_tokens_per_s: 500
+  load_time_s: 60
+  rated_streams: 2
+  tokens_per_s: 4
+  first_token_s: 1
+  prefill_tokens_per_s: 100
 
 # Each replica runs this command. spotmesh replaces {port} with a free port.
 engine:
   url: "http://127.0.0.1:{port}"
   command:
     [llama/bin/llama-server, --model, model.gguf, --port, "{port}",
-     --threads, "2", --parallel, "6", --ctx-size, "6144"]
+     --threads, "1", --parallel, "3", --ctx-size, "6144"]
 
 # `spotmesh market` simulates these regions. Their machines are processes on this computer.
 regions:
