@@ -29,7 +29,7 @@ NO_TIMEOUT = aiohttp.ClientTimeout()
 SLOW_REPLICA = {
     "load_time_s": 600,
     "rated_streams": 32,
-    "tokens_per_s": 0.1,
+    "tokens_per_s": 0.01,
     "first_token_s": 60,
     "prefill_tokens_per_s": 200,
 }
