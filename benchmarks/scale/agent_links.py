@@ -116,7 +116,7 @@ async def measure_case(options, source_tree, link_count, credentials):
                 raise RuntimeError(Path("agent.log").read_text()) from None
             await asyncio.sleep(0.1)
         else:
-            link.send(SetFlushInterval(options.flush_interval_s))
+            link.send(SetFlushInterval(options.flush_interval_s, options.max_playout_s))
             links.append(link)
     (idle_cores,) = await common.measure_cores([agent.pid], 2)
     requests = asyncio.create_task(send_requests(links, options))
@@ -158,6 +158,7 @@ def main():
     parser.add_argument("--links", type=int, nargs="+", default=[32, 128, 256])
     parser.add_argument("--traffic", choices=["chat", "agents"], default="chat")
     parser.add_argument("--flush-interval-s", type=float, default=0.1)
+    parser.add_argument("--max-playout-s", type=float, default=0.17)
     parser.add_argument("--stream-scale", type=float, default=1.0)
     parser.add_argument("--duration-s", type=float, default=10)
     parser.add_argument("--runs", type=int, default=1)

@@ -57,6 +57,40 @@ the same verdict with and without it. The table of tokens was twice as fast in a
 The callback formed a reference cycle with each resuming client. Full collections then took up to 179 ms, which clients record as gaps in their streams.
 Without the cycle, 50 s had no full collection, the longest lag of the schedule fell from 181 to 27 ms, and memory from 250 to 140 MiB.
 
+### A third round, with coding agents' traffic
+
+Conversations, tool calls and resuming clients cost 1.9 to 2.2 ms per request. The goal was half again. **It was missed: 0.83.** The figures are from
+`benchmarks.simulation.generator --compare` at 1,800 streams and two tokens per arrival, all versions at the same time. Each row is one run.
+
+| Change | Milliseconds per request: without | with | Cores | Kept |
+| --- | --- | --- | --- | --- |
+| A whole response's records are merged before the transport parses them, the HTTP parser appends to a list, and the end is read later | 1.72 | 1.54 | Shared | Yes |
+| The same, with a text verified instead of generated, and timeouts listed twice a second | 1.95 | 1.77 | Reserved | Yes |
+| Then polling every 5 ms instead of 2. The p99 lag rose from 7.2 to 9.9 ms. | 1.77 | 1.61 | Reserved | Yes |
+
+So the second pair of changes gained nothing that these runs can show, although it removed 3% of the profile's samples. A run of six versions on five cores saturated them, and is void.
+
+I had expected 0.6 from the profile's shares. But the code that replaced a function was nearly as slow: verifying 240 tokens takes 26 µs in a loop, and about 80 µs in
+the generator. It sleeps between requests, so its caches are always cold. The profile is flat again: 22% in the kernel, about 11% in `malloc` and `free`, and no function over 9%.
+What remains is about eight Python objects per record. Parsing whole responses with numpy would save an estimated 15%, in the code on which every verdict rests. It was not built.
+
+| Idea | Why it was dropped |
+| --- | --- |
+| Kernel receive timestamps (`SO_TIMESTAMPNS`), so that a generator's stall blurs no gap | TCP merges unread segments. Six sends, 67 ms apart, were all read with the time of the last. |
+| Building conversation bodies incrementally | Prompts and bodies are 5% of the profile. |
+| Health polls per host | They are 2% of the profile, since a generator polls only its own geography. |
+| 64 arrivals per read | No gain in the second round, and the test of exact gaps failed with it. |
+
+### What made runs invalid
+
+A valid run sends 99% of its requests within 20 ms. Two causes of longer delays were the harness's own:
+
+- **The last generator of a host shared its CPU with the network.** In [the peak run](../measurements/peak-full-scale.md) it was pinned to CPU 6, where 30 of 32 hosts ran
+  the tunnel's kernel worker. It stalled longest on all 32: 12.8 s on average, against 5.5 and 5.6 s. Generators now share all CPUs that no worker has.
+- **Garbage collections paused the loop for up to 36 ms,** about every 10 s, and found nothing. The first round had dropped a higher threshold because it saved no CPU time. I had not looked at the pauses.
+
+They do not explain all. The other two generators were over 20 ms late for 1.9% of that run: 0.3% on the 15 hosts with under 10% of steal time, and 3.3% on the other 17.
+
 ## Replica
 
 py-spy sampled one replica at about 270 streams for 20 s. 39% of the samples were inside the event loop, where py-spy cannot tell work from waiting for a CPU.
@@ -68,6 +102,20 @@ A second profile, at 128 links, was flat too: 29% for writing frames, 21% for th
 requests. [Four small changes](link-budget.md#an-agents-cpu-time) gained 0 to 6% each. At 32 links a request costs 3.3 to 3.6 ms on this busy machine, in 0.3.0 and now.
 The engine could emit once per flush instead of once per step, which would save an estimated 15%. That was not built: a step that ran 10 ms late would then miss
 its flush, and double a token gap that the run is meant to measure.
+
+A third round tried both remedies, side by side in `benchmarks.scale.agent_links` with 48 links, conversations and a flush every 67 ms, on busy shared cores.
+The figures are milliseconds per request in three runs. **The halving was missed again, and nothing was gained.**
+
+| Engine | With it | Unchanged engine | Kept |
+| --- | --- | --- | --- |
+| It computes 256 tokens ahead in one loop, and each step slices that text | 3.71, 4.64, 4.90 | 3.71, 4.43, 4.62 | No |
+| The same, and it emits once per flush unless a step is within 2 ms of the flush | 3.61, 4.26, 4.51, and 4.59, 4.81, 4.76 | 3.71, 4.43, 4.62, and 4.86, 4.90, 4.84 | No |
+| It emits once per flush, without computing ahead | 4.74, 5.10, 4.94 | 4.86, 4.90, 4.84 | No |
+
+The text that was computed ahead probably costs a cache miss per step. Emitting per flush gained 3%, but the engine must then know the agent's flush instants, and a wrong order of two timers
+would double a measured gap. The engine's own code is about a sixth of the profile: the decoder has 9%, and the prefix cache 2%. Flushes have 37%.
+
+Two changes stayed, for fidelity. An overdue step keeps its timer, so it runs before the flush that follows it. And batches follow a stream's current flush interval, and stop while the agent needs single tokens.
 
 ## A stall that fed itself
 

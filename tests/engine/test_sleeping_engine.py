@@ -128,6 +128,10 @@ def test_tokens_are_batched_only_within_a_flush_and_the_answer_ends_on_time(
     class FlushedGeneration(RecordedGeneration, ForwardedGeneration):
         received_at = 0.0
 
+        @property
+        def needs_single_tokens(self):
+            return len(self.token_times) < 3
+
     FlushedGeneration.flush_interval_s = flush_interval_s
     generation = FlushedGeneration({"prompt": "abcd", "max_tokens": 31, "stream": True}, loop=replica.loop)
     replica.call(replica.engine.start, generation)
@@ -138,12 +142,6 @@ def test_tokens_are_batched_only_within_a_flush_and_the_answer_ends_on_time(
     assert [*times[:3], times[-1]] == pytest.approx([0.201, 0.234, 0.268, 1.201], abs=0.002)
     is_logged = EngineEvent.SLOW_FLUSH in [record[0] for record in replica.read_log()[1]]
     assert is_logged == (flush_interval_s > 0.2)
-
-
-def test_long_answer_is_exact_across_lookaheads(replica):
-    generation = replica.start(max_tokens=700)
-    replica.advance(30)
-    assert generation.text == "".join(generate_reference_tokens("abcd", 700))
 
 
 def test_late_timer_crosses_from_content_into_a_call(replica):

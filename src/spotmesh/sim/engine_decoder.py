@@ -3,10 +3,11 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from zlib import crc32
 
 from spotmesh.sim.engine_stream import EngineStream
 from spotmesh.sim.records.engine_log import EngineLogWriter
-from spotmesh.sim.tokens import TOKEN_BYTES
+from spotmesh.sim.tokens import TOKEN_ENDS, TOKEN_STARTS
 
 MAX_CATCH_UP_S = 0.5
 """A late timer makes up for this much. A longer delay was a pause of the process, and the time is lost."""
@@ -52,20 +53,24 @@ class Decoder:
         for stream in streams:
             token_count = step - stream.emitted_step
             remaining_count = stream.remaining_count - token_count
-            start = stream.text_offset
-            end = start + token_count * TOKEN_BYTES
-            if remaining_count > 0 and end <= len(stream.text):
+            if remaining_count > 0:
                 # EngineStream.emit_tokens() inside one phase, inlined: this is the hot path.
-                stream.text_offset, stream.remaining_count = end, remaining_count
+                state, text = stream.state, b""
+                for _ in range(token_count):
+                    token = TOKEN_STARTS[state >> 8 & 0xFF] + TOKEN_ENDS[state & 0xFF]
+                    state = crc32(token, state)
+                    text += token
+                stream.state, stream.remaining_count = state, remaining_count
                 total_count += token_count
-                stream.sink.add_text(stream.label, stream.text[start:end], token_count)
+                stream.sink.add_text(stream.label, text.decode(), token_count)
             else:
                 self._emit_tokens(stream, token_count)
                 if not (remaining_count := stream.remaining_count):
                     continue
             stream.emitted_step = step
-            batch_size = batch_sizes[stream.batch_interval_s]
-            stream.batch_interval_s = stream.flush_interval_s
+            batch_size = batch_sizes[stream.flush_interval_s]
+            if batch_size > 1 and stream.needs_single_tokens:
+                batch_size = 1
             due_streams[step + (batch_size if batch_size < remaining_count else remaining_count)].append(
                 stream
             )
@@ -75,7 +80,7 @@ class Decoder:
 class _BatchSizes(dict[float, int]):
     """By flush interval, the steps whose tokens a stream passes on at once, since the agent would hold them.
 
-    Every flush still has output of the stream, and its first three tokens and its last keep their times.
+    Every flush still has output of the stream, and its last token keeps its time.
     """
 
     def __init__(self, step_interval_s: float, is_batching: bool) -> None:

@@ -1,17 +1,17 @@
 """The tokens of one request in the sleeping engine, and their labels."""
 
+from typing import cast
 from zlib import crc32
 
 from spotmesh.agent.answer.answer import Answer, Ending, TextSegment
 from spotmesh.agent.engine import Generation
+from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.sim.engine_request import ARGUMENTS, EngineRequest
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
-from spotmesh.sim.tokens import TOKEN_BYTES, count_prompt_tokens, generate_tokens
+from spotmesh.sim.tokens import count_prompt_tokens, generate_tokens
 
 ARGUMENTS_START = '{"text":"'
 ARGUMENTS_END = '"}'
-MAX_LOOKAHEAD_TOKENS = 256
-"""Computing tokens in one loop is faster than one per step."""
 
 
 class _CallWriter:
@@ -43,12 +43,10 @@ class EngineStream:
         "_finish_reason",
         "_log",
         "_phases",
-        "_state",
         "_token_count",
         "_tool_name",
         "agent_wait_s",
         "answer",
-        "batch_interval_s",
         "emitted_step",
         "first_token_time",
         "flush_interval_s",
@@ -58,8 +56,7 @@ class EngineStream:
         "remaining_count",
         "request_key",
         "sink",
-        "text",
-        "text_offset",
+        "state",
     )
 
     def __init__(
@@ -69,15 +66,10 @@ class EngineStream:
         self.request_key = compute_request_key(generation.request.request_id)
         self.agent_wait_s = self.first_token_time = 0.0
         self.answer = answer
-        self._state = crc32(request.prompt)
-        """After the tokens in text."""
-        self.text = ""
-        self.text_offset = 0
-        """The text from here on is computed, but not yet generated."""
+        self.state = crc32(request.prompt)
         self.prompt_tokens = count_prompt_tokens(len(request.prompt))
         self.emitted_step = 0
-        self.flush_interval_s = self.batch_interval_s = 0.0
-        """The next batch is sized for batch_interval_s, which follows flush_interval_s a batch later."""
+        self.flush_interval_s = 0.0
         self.label = ""
         self.remaining_count = 0
         """Of the current phase. It is 0 once the stream has finished or was cancelled."""
@@ -89,6 +81,11 @@ class EngineStream:
         self._phases = request.phases[::-1]
         self._begin_phase()
 
+    @property
+    def needs_single_tokens(self) -> bool:
+        """Read it only with a flush_interval_s, which no other kind of generation has."""
+        return cast(ForwardedGeneration, self.generation).needs_single_tokens
+
     def count_generated_tokens(self) -> int:
         """Valid until the stream is cancelled."""
         return self._token_count - self.remaining_count - sum(phase.token_count for phase in self._phases)
@@ -97,27 +94,18 @@ class EngineStream:
         while token_count := min(max_count, self.remaining_count):
             max_count -= token_count
             self.remaining_count -= token_count
-            text = self._take_text(token_count)
+            text, self.state = generate_tokens(self.state, token_count)
             self._log.add_tokens(token_count)
             is_phase_end = not self.remaining_count
             if is_phase_end and self.label == ARGUMENTS:
-                text += ARGUMENTS_END
+                text += ARGUMENTS_END.encode()
             label, sink = self.label, self.sink
             if is_phase_end and self._phases:
                 self._begin_phase()
-            sink.add_text(label, text, token_count)
+            sink.add_text(label, text.decode(), token_count)
 
     def finish(self) -> None:
         self.answer.finish(Ending(self._finish_reason, self._token_count))
-
-    def _take_text(self, token_count: int) -> str:
-        byte_count = token_count * TOKEN_BYTES
-        if self.text_offset + byte_count > len(self.text):
-            new_count = token_count + min(self.remaining_count, MAX_LOOKAHEAD_TOKENS)
-            new_text, self._state = generate_tokens(self._state, new_count)
-            self.text, self.text_offset = self.text[self.text_offset :] + new_text.decode(), 0
-        self.text_offset += byte_count
-        return self.text[self.text_offset - byte_count : self.text_offset]
 
     def _begin_phase(self) -> None:
         self.label, self.remaining_count = self._phases.pop()

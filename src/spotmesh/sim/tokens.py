@@ -5,8 +5,8 @@ from zlib import crc32
 
 TOKEN_BYTES = 5
 PROMPT_BYTES_PER_TOKEN = 4
-_TOKEN_ENDS = [b"%02x" % value for value in range(256)]
-_TOKEN_STARTS = [b" " + digits for digits in _TOKEN_ENDS]
+TOKEN_ENDS = [b"%02x" % value for value in range(256)]
+TOKEN_STARTS = [b" " + digits for digits in TOKEN_ENDS]
 
 
 def count_prompt_tokens(byte_count: int) -> int:
@@ -18,7 +18,7 @@ def generate_tokens(state: int, token_count: int) -> tuple[bytes, int]:
     tokens = []
     for _ in range(token_count):
         # Two small tables are faster than formatting. One of all 65,536 tokens would miss the CPU's cache.
-        token = _TOKEN_STARTS[state >> 8 & 0xFF] + _TOKEN_ENDS[state & 0xFF]
+        token = TOKEN_STARTS[state >> 8 & 0xFF] + TOKEN_ENDS[state & 0xFF]
         state = crc32(token, state)
         tokens.append(token)
     return b"".join(tokens), state
