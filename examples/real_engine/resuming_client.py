@@ -6,6 +6,7 @@ Usage: SPOTMESH_API_KEY=... python resuming_client.py API REQUEST_JSON ROUTER_UR
 import json
 import os
 import sys
+import uuid
 
 import anthropic
 import openai
@@ -15,6 +16,8 @@ from spotmesh.client.transport import ResumingTransport
 api, request, router_urls = sys.argv[1], json.loads(sys.argv[2]), sys.argv[3:]
 sdk = anthropic if api == "messages" else openai
 options = {"api_key": os.environ["SPOTMESH_API_KEY"], "max_retries": 0}
+# With its own ID, the answer ends with a receipt. The Node client leaves the ID to the transport.
+options["default_headers"] = {"Idempotency-Key": str(uuid.uuid4())}
 options["http_client"] = sdk.DefaultHttpxClient(transport=ResumingTransport(router_urls))
 
 if api == "messages":
