@@ -22,7 +22,7 @@ Figures in this section come from a model's prototype on 0.3.0: real processes o
 | A proxy's retry | HAProxy 2.6 repeated a body of 1 KB and not one of 20 KB, and only before the head. |
 
 Each `Start` has a random handle, and the commit token derives from it. The ledger grants a repeated token again, so it needed no new record.
-A worker may revoke such a token only with the agent's consent, because another worker may have sent the marker.
+A worker may revoke such a token only with the agent's consent, because another worker may have sent the marker. [Receipts](receipts.md) have since replaced that consent.
 
 ## When the replica is gone too
 

@@ -61,6 +61,13 @@ class ReceiptStream(EnvelopeStream):
         self.cut_exchange()
         return True
 
+    def send_keep_alive(self) -> None:
+        """Heartbeats cover the commit."""
+
+    def _send_head(self) -> None:
+        """The responder writes it together with the marker, which saves a packet."""
+        self.has_head = True
+
     def _count_tokens(self, finish: Finish) -> None:
         """The router that issued the receipt has counted them."""
         self.finish = finish

@@ -37,11 +37,11 @@ class Responder:
     def end_stream(self, marker: bytes) -> int:
         # Any part of it may show the finish reason.
         end = format_chunk(marker) + LAST_CHUNK
-        self._connection.end_response(end)
+        self._connection.end_response(self._take_unsent_head() + end)
         return len(end)
 
     def abort_stream(self, error_event: bytes) -> None:
-        self._connection.abort_response(format_chunk(error_event))
+        self._connection.abort_response(self._take_unsent_head() + format_chunk(error_event))
 
     def send_reply(self, status: int, body: bytes, headers: bytes = b"") -> int:
         headers += self.replica_headers
@@ -51,6 +51,9 @@ class Responder:
 
     def send_error(self, error: ApiError, endpoint: str) -> None:
         self.send_reply(error.status, error.encode(endpoint), format_error_headers(error))
+
+    def _take_unsent_head(self) -> bytes:
+        return b""
 
     def _format_head(self, headers: bytes) -> bytes:
         headers += self.replica_headers
@@ -70,9 +73,7 @@ class EnvelopeResponder(Responder):
         self.write_chunks(output)
 
     def write_chunks(self, chunks: bytes) -> None:
-        if not self._has_envelope:
-            self._has_envelope, chunks = True, self._format_head(_ENVELOPE_HEADER) + chunks
-        if chunks:
+        if chunks := self._take_unsent_head() + chunks:
             self._connection.write(chunks)
 
     def end_stream(self, marker: bytes) -> int:
@@ -85,7 +86,6 @@ class EnvelopeResponder(Responder):
         super().abort_stream(error_event + envelope.REDIRECT_COMMENT + envelope.BLOCK_END)
 
     def send_receipt(self, receipt: bytes) -> None:
-        self.write_chunks(b"")
         super().end_stream(envelope.RECEIPT_PREFIX + receipt + envelope.BLOCK_END)
 
     def send_reply(self, status: int, body: bytes, headers: bytes = b"") -> int:
@@ -96,6 +96,11 @@ class EnvelopeResponder(Responder):
         head = msgspec.json.encode([status, fields | {"content-type": "application/json"}])
         # In JSON, a raw line break can only be whitespace.
         parts = (envelope.REPLY_PREFIX, head, envelope.REPLY_BODY_PREFIX, body.translate(_NEWLINES_TO_SPACES))
-        self.write_chunks(b"")
         super().end_stream(b"".join((*parts, envelope.BLOCK_END)))
         return len(b"}" + envelope.BLOCK_END + b"\r\n" + LAST_CHUNK) + len(body) - len(body.rstrip())
+
+    def _take_unsent_head(self) -> bytes:
+        if self._has_envelope:
+            return b""
+        self._has_envelope = True
+        return self._format_head(_ENVELOPE_HEADER)
