@@ -5,9 +5,9 @@ import sys
 
 from tests.support.model_server import ANSWER, ModelServer
 
-# At this length and speed, the answer is still being generated when the tutorial kills a process.
-LONG_ANSWER = ANSWER * 8
-TOKEN_INTERVAL_S = 0.025
+# It fits into the token limit of ask.py, and is still being generated when the tutorial kills a process.
+LONG_ANSWER = ANSWER * 6
+TOKEN_INTERVAL_S = 0.03
 
 
 async def serve_model(port):
