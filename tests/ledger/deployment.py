@@ -9,7 +9,7 @@ from spotmesh.ledger.client import LedgerClient
 from spotmesh.ledger.server import find_shard_index, serve_ledger
 from spotmesh.runtime.admin import AdminError, call_admin
 from spotmesh.runtime.credentials import load_credentials
-from spotmesh.store.base import StoreUnavailableError
+from spotmesh.store.base import Change, StoreUnavailableError
 from tests.support.ledger_cluster import (
     create_security,
     create_service_config,
@@ -28,6 +28,13 @@ class FaultyStore(MemoryStore):
         if self.is_down:
             raise StoreUnavailableError("down")
         return await super().read_range(*arguments)
+
+    async def watch_range(self, start_key, end_key, after_revision):
+        """Repeats the current values, since this store has no revisions."""
+        while True:
+            for entry in (await self.read_range(start_key, end_key)).entries:
+                yield [Change(entry.key, entry.value, 0)]
+            await asyncio.sleep(0.02)
 
     async def commit(self, compares, writes):
         if self.is_down or self.is_read_only:

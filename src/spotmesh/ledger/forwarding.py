@@ -30,10 +30,9 @@ from spotmesh.ledger.format import (
 from spotmesh.ledger.forwarded_claims import ClaimChanges, ClaimReply, ClaimSender, StandbyClaims
 from spotmesh.ledger.log import RequestLog
 from spotmesh.protocol.ledger import DIGEST_BYTES, Token, make_revocation
-from spotmesh.store.base import Compare, Delete, Put, Store, StoreUnavailableError, get_prefix_end, read_value
+from spotmesh.store.base import Compare, Delete, Put, Store, StoreUnavailableError, get_prefix_end
 
 INTERVAL_S = 0.1
-REPLY_INTERVAL_S = 0.05
 PROBE_INTERVAL_S = 0.5
 PROBE_TIMEOUT_S = 2.0
 PROBE_STORE_CALL_COUNT = 4
@@ -116,16 +115,28 @@ class Forwarder:
             ):
                 await self._send_message()
 
-        async def read_reply() -> None:
-            is_due = is_needed() and self.claims.is_awaiting_reply
-            if is_due and (value := await read_value(self._store, self._reply_key)):
-                with contextlib.suppress(msgspec.DecodeError):
-                    self.claims.apply_reply(_decode_reply(value))
-                on_reply()
+        async def follow_if_needed() -> None:
+            if is_needed() and self.claims.is_awaiting_reply:
+                await self._follow_replies(on_reply)
 
         await asyncio.gather(
-            _repeat_step(send_if_needed, INTERVAL_S), _repeat_step(read_reply, REPLY_INTERVAL_S)
+            _repeat_step(send_if_needed, INTERVAL_S), _repeat_step(follow_if_needed, INTERVAL_S)
         )
+
+    async def _follow_replies(self, on_reply: Callable[[], None]) -> None:
+        """A watch delivers a reply after half a round trip, and reads in a loop after one and a half."""
+
+        def apply_value(value: bytes | None) -> None:
+            with contextlib.suppress(msgspec.DecodeError):
+                self.claims.apply_reply(_decode_reply(value or b""))
+                on_reply()
+
+        key_range = (self._reply_key, self._reply_key + "\0")
+        result = await self._store.read_range(*key_range)
+        for entry in result.entries:
+            apply_value(entry.value)
+        async for changes in self._store.watch_range(*key_range, result.revision):
+            apply_value(changes[-1].value)
 
     async def _send_message(self) -> None:
         probe, records = self._probe, self._attempts.select_commits(MAX_FORWARDED_RECORDS - 1).records
