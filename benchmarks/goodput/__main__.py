@@ -54,6 +54,7 @@ def parse_options():
     parser.add_argument("--workers", type=int, default=64)
     parser.add_argument("--scale", type=float, default=1.0)
     parser.add_argument("--seed", type=int)
+    parser.add_argument("--prefill-rate", type=float, help="replaces the replicas' prefill_tokens_per_s")
     parser.add_argument("--recovery-s", type=int, default=40, help="played after an event is over")
     parser.add_argument("--known-lengths", action="store_true", help="max_tokens is each answer's length")
     parser.add_argument("--cold", action="store_true", help="play the scenario's ramp on empty caches")
@@ -66,6 +67,9 @@ def main():
     options = parse_options()
     logging.basicConfig(level=logging.INFO if options.verbose else logging.WARNING)
     scenario = load_scenario(options.scenario, fleet_scale=options.scale, seed=options.seed)
+    if options.prefill_rate:
+        replica = replace(scenario.replica, prefill_tokens_per_s=options.prefill_rate)
+        scenario = replace(scenario, replica=replica)
     answer_limit = None if options.known_lengths else scenario.traffic.answer_limit or 32_000
     max_output_tokens = scenario.traffic.max_output_tokens or 3000
     traffic = replace(scenario.traffic, answer_limit=answer_limit, max_output_tokens=max_output_tokens)

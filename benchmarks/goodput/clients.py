@@ -124,8 +124,13 @@ class Clients:
 
     def send_call(self, call):
         workers = self._fleet.routers[call.arrival.router_index]
-        worker = workers[call.arrival.seed % len(workers)]
-        worker.call(self._admit_attempt, (worker.dispatcher, Attempt(self, call)))
+        # As behind a load balancer, a retry seldom meets the worker that refused it.
+        worker = workers[(call.arrival.seed + call.retry_count) % len(workers)]
+        arguments = worker, Attempt(self, call)
+        if worker.read_wait_s:
+            self.loop.call_later(worker.read_wait_s, worker.call, self._admit_attempt, arguments)
+        else:
+            worker.call(self._admit_attempt, arguments)
 
     def handle_first_token(self, stream):
         call = stream.attempt.call
@@ -166,10 +171,16 @@ class Clients:
                     self.check_end(call, call.output_count - stream.token_count)
 
     def _admit_attempt(self, arguments):
-        dispatcher, attempt = arguments
+        worker, attempt = arguments
+        dispatcher, arrival = worker.dispatcher, attempt.call.arrival
+        if worker.refusal_share and random.random() < worker.refusal_share:
+            self.handle_error(attempt, has_begun=False)
+            return
         request = self.prompts.create_request(attempt.call)
         request.body.attempt = attempt
-        tenant, key = Tenant(0, request.user), SimpleNamespace(digest=attempt.call.arrival.seed)
+        # The ID is a UUIDv7.
+        time_ms = 0 if attempt.call.skipped_count else int(1000 * arrival.due_s)
+        tenant, key = Tenant(0, request.user), SimpleNamespace(digest=arrival.seed, time_ms=time_ms)
         link = dispatcher.admission.choose_link(request, tenant, key)
         if isinstance(link, ApiError):
             self.handle_error(attempt, has_begun=False)

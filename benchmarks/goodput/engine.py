@@ -48,8 +48,6 @@ class SegmentCache:
 
 
 class _Sequence:
-    __slots__ = ("attempt", "cached_count", "done_count", "generation", "prompt_count", "start_position")
-
     def __init__(self, generation):
         self.generation, self.attempt = generation, generation.request.body.attempt
         self.done_count = self.attempt.done_count
@@ -72,6 +70,8 @@ class TokenFreeEngine:
         self.speed = 1.0
         self.position = 0.0
         """The tokens that a stream which had always run would have. All streams advance alike."""
+        self.call_agent = None
+        """Runs a function as soon as the agent has a CPU."""
         self._spec, self._loop, self._totals = spec, loop, totals
         self._sequences = {}
         self._queue = deque()
@@ -82,6 +82,7 @@ class TokenFreeEngine:
     def start(self, generation):
         sequence = self._sequences[generation] = _Sequence(generation)
         self._queue.append(sequence)
+        sequence.queued_at = self._loop.now
         if len(self._queue) == 1:
             self._start_prefill()
 
@@ -138,12 +139,14 @@ class TokenFreeEngine:
             totals["prefill_s"] += prefill_s
             totals["prompt_tokens"] += sequence.prompt_count
             totals["cached_tokens"] += sequence.cached_count
+            totals["starts"] += 1
+            totals["engine_queue_s"] += self._loop.now - sequence.queued_at
             attempt.record_wait(self._loop.now)
         self._prefill_timer = self._loop.call_later(prefill_s, self._end_prefill)
 
     def _end_prefill(self):
         delay_s = self._spec.first_token_s / self.speed
-        self._loop.call_later(delay_s, self._emit_first_token, self._queue.popleft())
+        self._loop.call_later(delay_s, self.call_agent, self._emit_first_token, self._queue.popleft())
         self._start_prefill()
 
     def _emit_first_token(self, sequence):

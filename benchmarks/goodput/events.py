@@ -89,6 +89,31 @@ def stall_workers(fleet, clients, *, share, stall_s, for_s):
     return for_s
 
 
+def starve_processes(fleet, clients, *, for_s, share, stall_s, read_wait_s, refusal_share=0.0):
+    """Agents and workers wait for a CPU for that share of the time, in stalls with a mean of stall_s.
+
+    Workers also read new requests read_wait_s late, and refuse refusal_share of them.
+    """
+    loop, ends_at = fleet.loop, fleet.loop.now + for_s
+
+    def stall_process(process):
+        if loop.now < ends_at:
+            duration_s = stall_s * random.lognormvariate(-0.5, 1)
+            process.paused_until = max(process.paused_until, loop.now + duration_s)
+            running_s = random.expovariate(share / (1 - share) / stall_s)
+            loop.call_later(duration_s + running_s, stall_process, process)
+
+    def set_backlogs(wait_s, refused_share):
+        for worker in fleet.workers:
+            worker.read_wait_s, worker.refusal_share = wait_s, refused_share
+
+    for process in (*fleet.machines, *fleet.workers):
+        loop.call_later(random.uniform(0, 3 * stall_s), stall_process, process)
+    set_backlogs(read_wait_s, refusal_share)
+    loop.call_at(ends_at, set_backlogs, 0.0, 0.0)
+    return for_s
+
+
 def clear_caches(fleet, clients, *, share):
     """The agents do not notice, and predict hits."""
     for machine in random.sample(fleet.machines, round(share * len(fleet.machines))):
@@ -112,6 +137,11 @@ EVENTS = {
     "stall-workers": partial(stall_workers, share=1 / 6, stall_s=1.0, for_s=20),
     "starve-host": partial(starve_host, for_s=20),
     "pause-hosts": partial(pause_hosts, host_count=2, for_s=28),
+    "starve-processes": partial(starve_processes, for_s=25, share=0.7, stall_s=0.13, read_wait_s=0.3),
+    "slow-workers": partial(starve_processes, for_s=40, share=1 / 3, stall_s=0.04, read_wait_s=0.4),
+    "refusing-workers": partial(
+        starve_processes, for_s=40, share=1 / 3, stall_s=0.04, read_wait_s=0.05, refusal_share=0.25
+    ),
     "clear-20": partial(clear_caches, share=0.2),
     "clear-all": partial(clear_caches, share=1.0),
 }

@@ -3,6 +3,7 @@
 import contextlib
 import random
 from collections import Counter
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -59,6 +60,11 @@ class Worker:
         self.subset = LinkSubset(fleet.config, (router_name, index), None, self.dispatcher)
         self.dispatcher.benchmark_worker = self
         self.paused_until = 0.0
+        self.read_wait_s = 0.0
+        """A new request waits this long before the worker reads it."""
+        self.refusal_share = 0.0
+        """Of the new requests, for lack of CPU time."""
+        self.dispatcher.admission.poller.get_wait_s = lambda now: self.read_wait_s
         self._loop = fleet.loop
         self._loop.call_later(random.uniform(0, TICK_INTERVAL_S), self.call, self._run_tick, 0)
 
@@ -85,13 +91,21 @@ class Machine:
         self.replica.meter.get_token_count = self.engine.count_output_tokens
         self.is_alive = True
         self.paused_until = 0.0
-        """Until then its messages wait, in both directions. Its engine keeps time, and so catches up."""
+        """Until then its agent does not run. Its engine keeps time, and works on the prompts that it has."""
+        self.engine.call_agent = self.call
+        self.replica.start_queued_streams = partial(self.call, self.replica.start_queued_streams)
         self.links = {}
         """The worker's end by the agent's end."""
         self._fleet, self._loop = fleet, fleet.loop
-        self._loop.call_later(random.uniform(0, SAMPLE_INTERVAL_S), self._run_tick)
+        self._loop.call_later(random.uniform(0, SAMPLE_INTERVAL_S), self._run_tick, self._loop.now)
         if self.engine.kv_capacity_tokens:
             self._memory_task = self._loop.create_task(self.replica.watch_memory())
+
+    def call(self, function, *arguments):
+        if self._loop.now < self.paused_until:
+            self._loop.call_at(self.paused_until, self.call, function, *arguments)
+        else:
+            function(*arguments)
 
     def connect(self, worker_end):
         agent_end, delay_s = WorkerLink(self.replica), worker_end.round_trip_s / 2
@@ -146,12 +160,12 @@ class Machine:
             agent_end.close()
         self._fleet.publish_update(DirectoryUpdate([], [self.entry.slot_id]))
 
-    def _run_tick(self):
+    def _run_tick(self, previous_tick_at):
         """The agent's tick, without its measurement of speed, and a flush to each worker with streams."""
         if not self.is_alive:
             return
         replica, now = self.replica, self._loop.now
-        self.engine.advance(SAMPLE_INTERVAL_S)
+        self.engine.advance(now - previous_tick_at)
         replica.meter.speed = self.engine.speed
         replica.meter._ended.clear()
         replica.evict_flex_streams()
@@ -161,7 +175,7 @@ class Machine:
                 session.outbox.flush()
             else:
                 session.outbox.send_heartbeat_if_due(now)
-        self._loop.call_later(SAMPLE_INTERVAL_S, self._run_tick)
+        self._loop.call_later(SAMPLE_INTERVAL_S, self.call, self._run_tick, now)
 
 
 class Fleet:

@@ -66,7 +66,11 @@ class VirtualLoop(asyncio.AbstractEventLoop):
     def activate(self):
         """Make this the running loop, and its time that of time.monotonic()."""
         # asyncio looks the loop up again in a forked child, so get_running_loop() is replaced too.
-        with patch("time.monotonic", self.time), patch("asyncio.get_running_loop", lambda: self):
+        with (
+            patch("time.monotonic", self.time),
+            patch("time.time", self.time),
+            patch("asyncio.get_running_loop", lambda: self),
+        ):
             asyncio._set_running_loop(self)
             try:
                 yield self

@@ -11,7 +11,7 @@ from spotmesh.protocol.bounds import REFUSAL_DEADLINE_S, derive_replica_bounds
 from spotmesh.protocol.load import Status, Tenant
 from spotmesh.router.admission.fair_share import LoadShedder
 from spotmesh.router.balancing.balancer import Balancer
-from spotmesh.router.balancing.capacity_rules import Client
+from spotmesh.router.balancing.capacity_rules import ADMITTED_CLIENT, Client
 from spotmesh.router.balancing.cells import Cell
 from spotmesh.router.dispatch.subset import RETIREMENT_MARGIN
 from spotmesh.router.replicas.load import ReplicaLoad
@@ -201,7 +201,10 @@ class Link:
         elapsed_s = self._worker.clock.now - stream.admitted_at
         stream.failures = stream.failures or FailureHistory()
         may_retry = stream.failures.add_rejection(is_refusal_late=elapsed_s > REFUSAL_DEADLINE_S)
-        link = self._worker.balancer.choose_after_rejection(stream) if may_retry else None
+        balancer = self._worker.balancer
+        link = (
+            balancer.choose_after_rejection(stream, ADMITTED_CLIENT, is_delayed=False) if may_retry else None
+        )
         if link is None:
             self._worker.remove_stream(stream)
             self._worker.fleet.totals["late_refusals" if elapsed_s > 0.2 else "refused"] += 1

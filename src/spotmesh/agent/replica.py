@@ -128,11 +128,15 @@ class Replica:
                 self.start_queued_streams()
             await asyncio.sleep(MEMORY_POLL_INTERVAL_S)
 
-    def _start_generation(self, generation: ForwardedGeneration) -> None:
-        """Give an admitted stream to the engine."""
+    def _start_generation(self, generation: ForwardedGeneration, now: float) -> None:
+        """Give an admitted stream to the engine.
+
+        now must be the time that the prefill queue has for it. A later one would make the stream overtake
+        itself, and its first token would then correct no estimate.
+        """
         request, monitored = generation.request, self.monitored_engine
         max_prompt_tokens = monitored.estimate_max_prompt_tokens(request) if monitored else 0
-        generation.record_start(time.monotonic(), max_prompt_tokens)
+        generation.record_start(now, max_prompt_tokens)
         self.evict_flex_streams()
         try:
             self.engine.start(generation)
@@ -144,7 +148,7 @@ class Replica:
     def start_queued_streams(self) -> None:
         now = time.monotonic()
         while generation := self.capacity.take_next_stream(now):
-            self._start_generation(cast(ForwardedGeneration, generation))
+            self._start_generation(cast(ForwardedGeneration, generation), now)
         self.schedule_starts(now)
 
     def schedule_starts(self, now: float) -> None:

@@ -133,9 +133,11 @@ class WorkerSession:
         replica.meter.record_end(generation, now)
         replica.schedule_starts(now)
         # A client may send its next request at once, to any worker, which must not take the replica for full.
-        if (
-            replica.stream_count < replica.bounds.rated_streams <= previous_count
-            or replica.capacity.get_wait_s(now) <= replica.bounds.max_prefill_wait_s < previous_wait_s
+        # A large replica's burst exceeds the error of an old report, a standard deviation, so it saves these.
+        bounds = replica.bounds
+        has_small_burst = bounds.burst_streams - bounds.rated_streams <= bounds.rated_streams**0.5
+        if (has_small_burst and replica.stream_count < bounds.rated_streams <= previous_count) or (
+            replica.capacity.get_wait_s(now) <= bounds.max_prefill_wait_s < previous_wait_s
         ):
             replica.schedule_statuses()
 

@@ -121,6 +121,9 @@ class CompletionRequest(msgspec.Struct, gc=False):
     """Only requests with the same value share cached prompts. It is api_key_id for a key without a group."""
     key_name: str = ""
     traceparent: str = ""
+    is_sdk_retry: bool = False
+    read_wait_s: float = 0.0
+    """How long the request waited for its worker to read it, which counts against its TTFT target."""
 
 
 def parse_request(

@@ -1,5 +1,8 @@
 """Wrong rated figures must not limit an engine, although the agent feeds it by its estimates."""
 
+import itertools
+from unittest.mock import patch
+
 import msgspec
 import pytest
 
@@ -26,3 +29,19 @@ def test_engine_at_70_percent_of_its_rate_refuses_nothing(
         plane.loop.run_for(22)
     assert compute_refused_share(attempts[len(attempts) // 2 :]) == 0
     assert max(each.ttft_s for each in attempts[len(attempts) // 2 :]) < first_token_s + 0.3
+
+
+def test_late_first_tokens_correct_the_estimates_although_the_clock_advances_during_a_call(tmp_path):
+    """A simulated clock stands still within a callback, but a real one does not."""
+    call_counts = itertools.count()
+    with (
+        simulate_data_plane(tmp_path, 0, prefill_tokens_per_s=2000) as plane,
+        patch("time.monotonic", lambda: plane.loop.time() + 1e-9 * next(call_counts)),
+    ):
+        engine_spec = msgspec.structs.replace(plane.config.replica, prefill_tokens_per_s=1000)
+        plane.add_replicas(1, engine_spec=engine_spec)
+        worker = plane.add_worker()
+        attempts = plane.schedule_load(6, 20, lambda: plane.send_request(worker, 300))
+        plane.loop.run_for(22)
+    assert plane.replicas[0].capacity.prefill.tokens_per_s == pytest.approx(1000, rel=0.1)
+    assert max(each.ttft_s or 0 for each in attempts[len(attempts) // 2 :]) < plane.config.ttft_target_s

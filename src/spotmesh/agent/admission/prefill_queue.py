@@ -51,6 +51,13 @@ class PrefillQueue:
         self._latencies_s: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
         self._extra_latency_s = 0.0
         """Beyond the configured first_token_s."""
+        self._agent_delay_s = 0.0
+        """The agent's longest recent wait for a CPU. The engine needs that much more work, or it idles."""
+        self._agent_delay_updated_at = -math.inf
+
+    def record_agent_delay(self, delay_s: float, now: float) -> None:
+        decay = math.exp((self._agent_delay_updated_at - now) / RATE_MEMORY_S)
+        self._agent_delay_s, self._agent_delay_updated_at = max(delay_s, decay * self._agent_delay_s), now
 
     def apply_measured_rate(self, tokens_per_s: float) -> None:
         """Replace the rated figure by the engine's measurement at its start, which is infinite if unknown."""
@@ -71,7 +78,7 @@ class PrefillQueue:
         """Return when the prompts end by their estimates. An overdue one may be withholding its output."""
         # The estimates follow first tokens, so a longer latency would idle the engine. Its first part may be
         # the engine's own queue, which more prompts would only lengthen.
-        lead_s = max(0.0, self._extra_latency_s - 1.5 * BATCH_S)
+        lead_s = max(self._agent_delay_s, self._extra_latency_s - 1.5 * BATCH_S)
         return max(now, self._ends_at - lead_s) if self._prompts else now
 
     def list_starts_behind_miss(self, min_overdue_s: float, now: float) -> list[tuple[Hashable, float]]:

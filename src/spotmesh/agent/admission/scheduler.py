@@ -31,6 +31,8 @@ class PrefillScheduler:
         self._bounds = bounds
         self._queue = DeadlineQueue()
         self._held: _HeldPrompt | None = None
+        self._due_at = math.inf
+        """When take_prompt() should next be called."""
 
     def count_prompts(self) -> int:
         return len(self._queue)
@@ -94,13 +96,14 @@ class PrefillScheduler:
 
     def get_next_start_time(self, now: float) -> float | None:
         """Return when to call take_prompt() again, or None if no prompt waits."""
-        start_at = self.engine_queue.get_free_time(now) - BATCH_S / 2 if self._queue else None
-        if self._held and (start_at is None or self._held.released_at < start_at):
-            return self._held.released_at
-        return start_at
+        self._record_agent_delay(now)
+        start_at = self.engine_queue.get_free_time(now) - BATCH_S / 2 if self._queue else math.inf
+        self._due_at = max(now, min(start_at, self._held.released_at if self._held else math.inf))
+        return self._due_at if self._due_at < math.inf else None
 
     def take_prompt(self, now: float) -> Hashable | None:
         """Return a prompt that the caller must give to the engine now."""
+        self._record_agent_delay(now)
         if (held := self._held) and now >= held.released_at:
             self._held = None
             self._queue.add_prompt(
@@ -108,6 +111,11 @@ class PrefillScheduler:
             )
         free_at = self.engine_queue.get_free_time(now)
         return self._queue.take_prompt(free_at) if self._queue and free_at - now <= BATCH_S else None
+
+    def _record_agent_delay(self, now: float) -> None:
+        """The bound keeps one long pause from moving the whole queue into the engine."""
+        delay_s, self._due_at = now - self._due_at, math.inf
+        self.engine_queue.record_agent_delay(min(delay_s, self._bounds.short_prefill_wait_s), now)
 
     def _place_prompt(self, prefill_s: float, max_delay_s: float, now: float) -> Placement:
         return self._queue.place_prompt(prefill_s, now + max_delay_s, now + self.engine_queue.get_wait_s(now))

@@ -11,7 +11,7 @@ from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors
 from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S, WINDOW_TICK_COUNT, CostMeter
-from spotmesh.router.admission.fair_share import LoadShedder
+from spotmesh.router.admission.fair_share import HISTORY_WINDOW_S, LoadShedder
 from spotmesh.router.admission.load_history import LoadHistory
 from spotmesh.router.admission.refusal_history import RefusalHistory
 from spotmesh.router.admission.token_bucket import AdmissionCredit
@@ -25,7 +25,6 @@ from spotmesh.router.scheduling.send_queue import SendQueue
 
 MAX_BACKLOG_TTFT_SHARE = 0.5
 """Of the TTFT target, for the wait before a request is read. The rest is for the replica and the link."""
-_UNRANKED_CLIENT = Client(lambda: 2.0, lambda: 2.0)
 
 
 class Admission:
@@ -77,15 +76,18 @@ class Admission:
     ) -> ReplicaLink | ApiError:
         """Return the replica for a new request, or its refusal."""
         now = time.monotonic()
-        # A retry that has used half of the TTFT target would displace a request that can still meet it.
-        age_s = self._refusals.get_age_s(key.digest, now) if key is not None else 0.0
-        result = self._decide_admission(request, tenant, age_s > self._ttft_target_s / 2, now)
+        request.read_wait_s = self.poller.get_wait_s(now)
+        result = self._decide_admission(request, tenant, self._is_overdue(request, key, now), now)
         if not isinstance(result, ApiError):
             self._credit.borrow_token()
             self._admitted_count += 1
         elif key is not None:
             self._refusals.record_refusal(key.digest, now)
         return result
+
+    def create_rejected_client(self, tenant: Tenant) -> Client:
+        """A rejection was probably for the prompt, so a further attempt may have all the prefill time."""
+        return Client(partial(self.shedder.get_stream_priority, tenant, False), lambda: 2.0)
 
     def get_weight(self) -> float:
         return self._history.get_weight()
@@ -132,6 +134,19 @@ class Admission:
         self._balancer.advance_lags(TICK_INTERVAL_S)
         self.shedder.run_tick(TICK_INTERVAL_S)
 
+    def _is_overdue(self, request: CompletionRequest, key: RequestKey | None, now: float) -> bool:
+        """A retry that has used half of the TTFT target would displace a request that can still meet it.
+
+        Most retries reach another worker than the one that refused them, so the request must show its age.
+        """
+        if request.is_sdk_retry or key is None:
+            return request.is_sdk_retry
+        max_age_s, id_age_s = self._ttft_target_s / 2, time.time() - request.read_wait_s - key.time_ms / 1000
+        # An ID that is older than any retry says more about the client's clock.
+        return max_age_s < id_age_s < HISTORY_WINDOW_S or max_age_s < self._refusals.get_age_s(
+            key.digest, now
+        )
+
     def _decide_admission(
         self, request: CompletionRequest, tenant: Tenant, is_overdue: bool, now: float
     ) -> ReplicaLink | ApiError:
@@ -143,13 +158,14 @@ class Admission:
             return errors.ROUTER_OVERLOADED
         balancer.assign_key(request)
         # Fairness refuses no request that has waited too long for a refusal in time.
-        client = _UNRANKED_CLIENT
-        if self.poller.get_wait_s(now) < REFUSAL_DEADLINE_S:
+        if request.read_wait_s >= REFUSAL_DEADLINE_S:
+            client = Client(lambda: 2.0, lambda: 2.0, is_overdue)
+        else:
             if worker_pressure and 1 + worker_pressure > shedder.get_worker_priority(tenant, is_overdue):
                 return self._get_shedding_error(tenant)
             get_stream_priority = partial(shedder.get_stream_priority, tenant, is_overdue)
             get_prefill_priority = partial(shedder.get_prefill_priority, tenant)
-            client = Client(get_stream_priority, get_prefill_priority, 0.0 if is_overdue else 1.0)
+            client = Client(get_stream_priority, get_prefill_priority, is_overdue)
         if link := balancer.choose_for_request(request, client) or self._overflow.choose_link(request):
             return link
         if not balancer.links:

@@ -10,13 +10,14 @@ from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.auth.residency import Residency
 from spotmesh.router.balancing.affinity import ConversationKeys
 from spotmesh.router.balancing.cache_warming import CacheWarmer
-from spotmesh.router.balancing.capacity_rules import ADMITTED_CLIENT, CapacityRules, Client, Placement
+from spotmesh.router.balancing.capacity_rules import CapacityRules, Client, Placement
 from spotmesh.router.balancing.cell_links import OVERFLOW_COST_S, CellLinks
 from spotmesh.router.balancing.cells import CellPlan
 from spotmesh.router.balancing.long_prompts import assign_prefill_limits
 from spotmesh.router.balancing.request_choice import RequestChooser
 from spotmesh.router.balancing.resident_room import ResidentRoom
-from spotmesh.router.balancing.resume_choice import choose_resume_link
+from spotmesh.router.balancing.resume_choice import choose_resume_link, is_stall_lasting
+from spotmesh.router.balancing.sampling import sample_distinct_links
 from spotmesh.router.replicas.conversation_table import PlacementTable
 from spotmesh.router.replicas.fleet_load import (
     can_absorb_handovers,
@@ -88,22 +89,30 @@ class Balancer:
         """Return a link whose agent will accept the request, or whose rejection can be handled in time."""
         placement = Placement(request, client, self._rules.estimate_output_tokens(request, 0))
         links = self.list_permitted_links(request)
-        link = self._chooser.choose_link(links, placement, self._get_holder(request))
+        link = self._chooser.choose_link(links, placement, self._get_holder(request, may_be_stalled=True))
         if link and self._resident_room.alternatives:
             return self._resident_room.choose_alternative(link, placement) or link
         return link
 
-    def choose_after_rejection(self, stream: Stream) -> ReplicaLink | None:
-        """A request that can no longer be refused in time uses the slack, as a resume does."""
+    def choose_after_rejection(
+        self, stream: Stream, client: Client, *, is_delayed: bool
+    ) -> ReplicaLink | None:
+        """A request that can no longer be refused in time uses the slack, as a resume does.
+
+        is_delayed means that a slow process made it so. That is then true of most requests, which would fill
+        every queue with cache misses, so it gets only the slack of streams.
+        """
         request, elapsed_s = stream.request, time.monotonic() - stream.admitted_at
         links = self.list_permitted_links(request)
         if any(link is stream.failed_link and link.load.remaining_s != NO_NOTICE for link in links):
             # Only agents know all that prevents a handover, so the others under notice would reject it too.
             links = [link for link in links if link.load.remaining_s == NO_NOTICE] or links
+        if is_delayed:
+            links = [link for link in sample_distinct_links(links) if link.load.has_short_queue()]
         if elapsed_s > REFUSAL_DEADLINE_S:
             return self._choose_from_reserve(stream, self._list_short_queues(stream, links))
         output_count = self._rules.estimate_output_tokens(request, 0)
-        placement = Placement(request, ADMITTED_CLIENT, output_count, elapsed_s, stream.failed_link)
+        placement = Placement(request, client, output_count, elapsed_s, stream.failed_link)
         return self._chooser.choose_link(links, placement, self._get_holder(request))
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
@@ -147,14 +156,17 @@ class Balancer:
         for link in links:
             yield from self._cache_warmer.list_early_handovers(link, interval_s, now)
 
-    def _get_holder(self, request: CompletionRequest) -> ReplicaLink | None:
+    def _get_holder(self, request: CompletionRequest, *, may_be_stalled: bool = False) -> ReplicaLink | None:
         link = self.placements.get_holder(request.affinity_key) if request.affinity_key else None
-        is_usable = link in self._link_set and link and self.residency.permits_link(request.api_key_id, link)
-        return link if is_usable else None
+        if link is None or not self.residency.permits_link(request.api_key_id, link):
+            return None
+        may_recover = link.health.stalled_s and link.is_ready and not is_stall_lasting(link)
+        return link if link in self._link_set or (may_be_stalled and may_recover) else None
 
     def _list_short_queues(self, stream: Stream, links: list[ReplicaLink]) -> list[ReplicaLink]:
         """Return the links on which a request that is too old to refuse would start within the target."""
-        wait_s = stream.admitted_at + self._bounds.max_total_wait_s - time.monotonic()
+        arrived_at = stream.admitted_at - stream.request.read_wait_s
+        wait_s = arrived_at + self._bounds.max_total_wait_s - time.monotonic()
         return [link for link in links if link.round_trip_s + link.load.prefill_wait_s <= wait_s]
 
     def _choose_from_reserve(self, stream: Stream, links: list[ReplicaLink]) -> ReplicaLink | None:

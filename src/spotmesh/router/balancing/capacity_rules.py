@@ -24,8 +24,8 @@ class Client:
 
     compute_stream_priority: Callable[[], float]
     compute_prefill_priority: Callable[[], float]
-    min_priority: float = 1.0
-    """0 for a late retry, whose stream priority is 0 if its client is heavy."""
+    is_overdue: bool = False
+    """A late retry. Its stream priority is 0 if its client is heavy, and a cache miss needs a short queue."""
 
     @cached_property
     def stream_priority(self) -> float:
@@ -37,7 +37,7 @@ class Client:
 
 
 ADMITTED_CLIENT = Client(lambda: 1.0, lambda: 2.0)
-"""For a further attempt. A rejection was probably for its prompt, so it may have all the prefill time."""
+"""For a stream that can no longer be refused."""
 
 
 @dataclass(slots=True)
@@ -116,17 +116,18 @@ def has_capacity(link: ReplicaLink, placement: Placement, *, is_holder: bool) ->
     else:
         has_room = load.has_memory_room(token_count) and _has_stream_room(link.load, placement)
     if is_holder or not has_room:
-        return has_room and load.meets_deadline(0, placement.elapsed_s)
+        return has_room and load.meets_deadline(0, placement.elapsed_s, request.read_wait_s)
     prefill_s = load.estimate_prefill_s(token_count)
     is_last_attempt = 2 * placement.elapsed_s > FAR_DELAY_S
     if not is_last_attempt and not _has_short_queue(link, placement, prefill_s):
         return False
     is_near = placement.elapsed_s + link.round_trip_s <= FAR_DELAY_S
-    if is_near and not placement.elapsed_s and load.prefill_wait_s <= load.bounds.warm_prefill_wait_s:
+    wait_s = request.read_wait_s + load.prefill_wait_s
+    if is_near and not placement.elapsed_s and wait_s <= load.bounds.warm_prefill_wait_s:
         # Only the agent knows how much of the prompt is cached, and there is time to ask it.
         return True
     return (
-        load.meets_deadline(token_count, placement.elapsed_s)
+        load.meets_deadline(token_count, placement.elapsed_s, request.read_wait_s)
         and prefill_s <= load.get_max_prefill_s(request)
         and (is_near or load.has_room_for_all_workers())
     )
@@ -143,7 +144,7 @@ def has_streams_for_turn(links: list[ReplicaLink], placement: Placement) -> bool
     def is_within_limit(priority: float) -> bool:
         return count <= sum([load.get_stream_limit(2 * priority) for load in loads])
 
-    return is_within_limit(client.min_priority) or is_within_limit(client.stream_priority)
+    return is_within_limit(0.0 if client.is_overdue else 1.0) or is_within_limit(client.stream_priority)
 
 
 def _has_stream_room(load: ReplicaLoad, placement: Placement) -> bool:
@@ -151,7 +152,7 @@ def _has_stream_room(load: ReplicaLoad, placement: Placement) -> bool:
     return (
         count <= load.bounds.flex_streams
         or not load.stream_count
-        or (client.min_priority > 0 and count <= load.heavy_stream_limit)
+        or (not client.is_overdue and count <= load.heavy_stream_limit)
         or count <= load.get_stream_limit(client.stream_priority)
     )
 
@@ -161,12 +162,11 @@ def _has_short_queue(link: ReplicaLink, placement: Placement, prefill_s: float) 
 
     Conversations get more, since a loss fills the queues only until they are cached again.
     """
-    length = link.load.prefill_wait_s / link.load.bounds.short_prefill_wait_s
-    free_length = 1
-    if placement.request.affinity_key:
-        if prefill_s <= BATCH_S / 2:
-            return True
-        free_length = 2
-    return length <= free_length or (
-        length <= 3 and length <= free_length * placement.client.prefill_priority**2
-    )
+    load, request, client = link.load, placement.request, placement.client
+    if load.has_short_queue() or (request.affinity_key and prefill_s <= BATCH_S / 2):
+        return True
+    if client.is_overdue and client.prefill_priority < math.inf:
+        return False
+    length = (request.read_wait_s + load.prefill_wait_s) / load.bounds.short_prefill_wait_s
+    free_length = 2 if request.affinity_key else 1
+    return length <= free_length or (length <= 3 and length <= free_length * client.prefill_priority**2)

@@ -29,12 +29,24 @@ class RequestChooser:
         """holder has the request's conversation cached.
 
         A move is a cache miss. Beyond the spare prefill, misses displace requests, whose retries miss too.
-        So a turn leaves a holder that has capacity only for a replica that has the time to spare.
+        So a turn leaves a holder that is usable, or only delayed, for no replica but one with time to spare.
         """
-        if not holder or holder is placement.failed_link:
+        if not holder:
             return self._choose_by_cost(links, placement)
-        impairment = self._rules.get_impairment(holder, placement, is_holder=True)
-        if impairment is Impairment.UNUSABLE or not has_capacity(holder, placement, is_holder=True):
+        impairment, is_stalled = (
+            self._rules.get_impairment(holder, placement, is_holder=True),
+            holder.is_ejected,
+        )
+        if (
+            is_stalled
+            or holder is placement.failed_link
+            or not has_capacity(holder, placement, is_holder=True)
+        ):
+            link = self._choose_by_cost(links, placement)
+            # A delay passes, so the retry will find its cache. A lack of streams or memory does not.
+            is_delayed = is_stalled or not (impairment or holder.load.has_short_queue())
+            return None if is_delayed and link and not link.load.has_short_queue() else link
+        if impairment is Impairment.UNUSABLE:
             return self._choose_by_cost(links, placement)
         # Streams above the rated figure make long answers late, and overflow takes another cell's room.
         is_busy = holder.load.stream_count >= holder.load.bounds.rated_streams

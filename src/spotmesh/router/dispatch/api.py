@@ -213,6 +213,7 @@ class Api:
         if not completion.is_flex and _is_demand(request, key):
             demand_token_count = completion.prompt_token_count
             completion.body_hash = self._count_attempt(request, key)
+        completion.is_sdk_retry = _is_sdk_retry(request)
         tenant = Tenant(completion.api_key_id, completion.user)
         has_ledger = key is None or dispatcher.can_commit(key)
         link = admission.choose_link(completion, tenant, key) if has_ledger else errors.LEDGER_UNAVAILABLE
@@ -375,10 +376,13 @@ class Api:
         return msgspec.json.encode(models[name])
 
 
+def _is_sdk_retry(request: HttpRequest) -> bool:
+    return request.headers.get(b"x-stainless-retry-count", b"0") != b"0"
+
+
 def _is_demand(request: HttpRequest, key: RequestKey | None) -> bool:
     """OpenAI's and Anthropic's SDKs number their retries, which have no ID or a transport's new one."""
-    is_sdk_retry = request.headers.get(b"x-stainless-retry-count", b"0") != b"0"
-    return not (is_sdk_retry and (key is None or is_resumable(request)))
+    return not (_is_sdk_retry(request) and (key is None or is_resumable(request)))
 
 
 def _classify_error(error: ApiError) -> Literal["invalid", "refused"]:

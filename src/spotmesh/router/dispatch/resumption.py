@@ -93,9 +93,7 @@ class Resumer:
         is_rejected = cut.cause == "rejected" or is_returned
         failures = stream.record_cut(link, was_accepted=not is_rejected)
         if is_rejected:
-            is_late = time.monotonic() - stream.admitted_at > REFUSAL_DEADLINE_S
-            may_retry = failures.add_rejection(is_refusal_late=is_late)
-            self._handle_rejection(stream, may_retry=may_retry, is_refusal_late=is_late)
+            self._handle_rejection(stream, link, failures)
         elif cut.cause == "evicted":
             stream.evict()
         elif cut.cause == "not_resumable":
@@ -160,17 +158,27 @@ class Resumer:
         else:
             self.resume_stream(stream, "link_closed", is_charged=was_accepted)
 
-    def _handle_rejection(self, stream: Stream, *, may_retry: bool, is_refusal_late: bool) -> None:
+    def _handle_rejection(
+        self, stream: Stream, rejecting_link: ReplicaLink, failures: FailureHistory
+    ) -> None:
+        """A request whose refusal would be late by distance alone waits for room, within the TTFT target."""
+        now = time.monotonic()
+        delay_s = stream.request.read_wait_s + now - stream.attached_at - rejecting_link.round_trip_s
+        is_delayed = delay_s > REFUSAL_DEADLINE_S
+        may_wait = now - stream.admitted_at > REFUSAL_DEADLINE_S and not is_delayed
+        may_retry = failures.add_rejection(is_refusal_late=may_wait)
         if stream.is_resume:
             # By the next tick, the load reports have changed.
             self._queue[stream] = False
             return
         self._counters.totals["rejections"] += 1
-        if (may_retry and (link := self._balancer.choose_after_rejection(stream))) or (
-            may_retry and (link := self._overflow.choose_link(stream.request, stream.failed_link))
-        ):
+        client = self._admission.create_rejected_client(stream.tenant)
+        if (
+            may_retry
+            and (link := self._balancer.choose_after_rejection(stream, client, is_delayed=is_delayed))
+        ) or (may_retry and (link := self._overflow.choose_link(stream.request, stream.failed_link))):
             self._start_stream(stream, link)
-        elif is_refusal_late:
+        elif may_wait:
             self._queue[stream] = False
         else:
             self._refuse_stream(stream)

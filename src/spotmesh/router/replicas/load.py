@@ -98,7 +98,7 @@ class ReplicaLoad:
             1 + BURST_SHARE * (1 - self.lag_s / (LAG_BUDGET_S * max(1.0, priority)))
         )
         # Beyond its budget, a heavy client leaves a few of the rated streams to the light ones.
-        min_count = bounds.flex_streams if priority < 1.75 else bounds.rated_streams
+        min_count = bounds.flex_streams if priority <= 1.5 else bounds.rated_streams
         return max(min_count, int(count if priority else min(count, bounds.rated_streams)))
 
     def get_max_prefill_s(self, request: CompletionRequest) -> float:
@@ -112,7 +112,8 @@ class ReplicaLoad:
         kind: WorkloadKind = "conversation" if request.affinity_key else "balanced"
         if stream.is_resume or (stream.failed_link and delay_s > REFUSAL_DEADLINE_S):
             kind = "committed"
-        max_delay_s, is_far = self.bounds.max_delay_s - delay_s, delay_s + elapsed_s > FAR_DELAY_S
+        is_far, used_s = delay_s + elapsed_s > FAR_DELAY_S, delay_s + request.read_wait_s
+        max_delay_s = self.bounds.max_delay_s - used_s
         if stream.is_resume and stream.has_first_token:
             max_delay_s = MAX_SLOWDOWN_S
         workload = Workload(
@@ -124,7 +125,7 @@ class ReplicaLoad:
             is_far,
             request.affinity_key,
             is_cached,
-            math.inf if stream.is_resume else self.bounds.max_total_wait_s - delay_s,
+            math.inf if stream.is_resume else self.bounds.max_total_wait_s - used_s,
             request.api_key_id,
             compute_tenant_id(request.api_key_id, request.user),
             request.cache_group_id,
@@ -221,13 +222,16 @@ class ReplicaLoad:
             and self.has_idle_queue()
         )
 
+    def has_short_queue(self) -> bool:
+        return self.prefill_wait_s <= self.bounds.short_prefill_wait_s
+
     def has_idle_queue(self) -> bool:
         # Half of the agent's limit, so that the queue may grow while the Start is in flight.
         return self.backlog_s <= BATCH_S / 2
 
-    def meets_deadline(self, token_count: int, elapsed_s: float) -> bool:
+    def meets_deadline(self, token_count: int, elapsed_s: float, read_wait_s: float) -> bool:
         """Return whether the agent would admit token_count uncached tokens, by the last report."""
-        max_delay_s = self.bounds.max_delay_s - elapsed_s - self._round_trip_s
+        max_delay_s = self.bounds.max_delay_s - read_wait_s - elapsed_s - self._round_trip_s
         prefill_s = self.estimate_prefill_s(token_count)
         # On a first attempt, the time to spare also covers the age of a far replica's report.
         is_far = 2 * elapsed_s > FAR_DELAY_S
