@@ -35,7 +35,8 @@ class TextPrompts:
         self._writer = PromptWriter(fleet.scenario)
         self._answer_limit = fleet.scenario.traffic.answer_limit
         age = LEARNED_CACHE_SHARE * fleet.scenario.replica.cache_tokens * BYTES_PER_TOKEN
-        for machine in fleet.machines if age else ():
+        # A cold start must learn the retention.
+        for machine in fleet.machines if age and fleet.loop.now > 0 else ():
             machine.replica.capacity.index.record_usage(PrefixMatch([], [], 1.0, age, 1.0, 0.0), 1.0)
 
     def create_request(self, call):

@@ -111,7 +111,7 @@ class Capacity:
             now,
             cached_token_count=admission.workload.prompt_token_count - admission.uncached_token_count,
             is_backlogged=self.scheduler.count_prompts() > 0,
-            is_sampled=not self.index.is_uncertain(admission.match),
+            uncertain_token_count=admission.uncached_token_count * self.index.is_uncertain(admission.match),
         )
         return key
 

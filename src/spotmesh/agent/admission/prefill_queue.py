@@ -32,6 +32,8 @@ class _Prompt:
     is_sampled: bool
     is_backlogged: bool
     """The agent had further prompts, which it kept back by the estimated rate."""
+    uncertain_token_count: int
+    """Of token_count, those that may be cached after all."""
     is_silent: bool = False
     """No first token will show the end of its prefill."""
 
@@ -78,7 +80,10 @@ class PrefillQueue:
         """Return when the prompts end by their estimates. An overdue one may be withholding its output."""
         # The estimates follow first tokens, so a longer latency would idle the engine. Its first part may be
         # the engine's own queue, which more prompts would only lengthen.
-        lead_s = max(self._agent_delay_s, self._extra_latency_s - 1.5 * BATCH_S)
+        latency_s = self._extra_latency_s - 1.5 * BATCH_S
+        # So would an unpredicted hit, until its first token shows it.
+        uncertain_s = sum([each.uncertain_token_count for each in self._prompts.values()]) / self.tokens_per_s
+        lead_s = max(latency_s, self._agent_delay_s + min(uncertain_s, self._first_token_s))
         return max(now, self._ends_at - lead_s) if self._prompts else now
 
     def list_starts_behind_miss(self, min_overdue_s: float, now: float) -> list[tuple[Hashable, float]]:
@@ -107,15 +112,21 @@ class PrefillQueue:
         now: float,
         *,
         cached_token_count: int = 0,
-        is_sampled: bool = True,
+        uncertain_token_count: int = 0,
         is_backlogged: bool = False,
     ) -> None:
-        """token_count is the uncached part. is_sampled is False if it is too uncertain to give a rate."""
+        """token_count is the part that is predicted to be uncached."""
         # The time of a mostly cached prompt is mostly not prefill.
-        is_sampled &= token_count >= cached_token_count
+        is_sampled = token_count >= cached_token_count and not uncertain_token_count
         self._ends_at = (max(now, self._ends_at) if self._prompts else now) + token_count / self.tokens_per_s
         self._prompts[key] = _Prompt(
-            token_count, cached_token_count, now, self._ends_at, is_sampled, is_backlogged
+            token_count,
+            cached_token_count,
+            now,
+            self._ends_at,
+            is_sampled,
+            is_backlogged,
+            uncertain_token_count,
         )
 
     def record_first_token(self, key: Hashable, now: float) -> None:
