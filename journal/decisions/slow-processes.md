@@ -64,6 +64,20 @@ The rule for silent replicas gained nothing measurable. It is kept because it is
 | Moving a stalled replica's streams only into queues under 0.3 s, instead of 0.6 s | 5,329 against 5,227, and 2,028 against 2,362 for pauses. It would slow the moves from a hung replica. |
 | Subtracting a short prompt's own prefill from the engine's latency | A configured rate that is too low then stays too low. Without it, a backlog of prompts of just 0.1 s each overestimates the rate by up to a third. |
 
+## Closing the loop exposed an idle engine
+
+With cause 1 fixed, a live engine's queue fell from 0.35 s to 0.06 s, but the engine idled 10 to 13% of the time while prompts waited at its agent (under 1% before). The open loop had hidden that.
+Until an agent has seen a hit at some age, it charges such a prompt as a miss, and kept the next prompts back for that long. It now feeds the engine as if such a prompt were cached.
+
+| A cold start of 9 replicas in virtual time | Prefill is busy | Bad requests |
+| --- | --- | --- |
+| Uncertain prompts count as misses | 88% | 16.7% |
+| **They count as hits for feeding** | 99% | 12.7% |
+| Also 0.05 s more work in the engine | 99% | 13.4% |
+| Also doubling the assumed retention at each hit (not kept: it would overshoot on a full cache) | 100% | 11.9% |
+
+Counting the agent's delay twice gained nothing (16.7% against 15.9% under stalls).
+
 ## Costs
 
 - A client whose clock is 0.75 to 20 s behind, and whose IDs are UUIDv7, is taken for a retry. In a shortage, it is refused before the others.

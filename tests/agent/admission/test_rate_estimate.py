@@ -1,11 +1,13 @@
 """Wrong rated figures must not limit an engine, although the agent feeds it by its estimates."""
 
 import itertools
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import msgspec
 import pytest
 
+from spotmesh.agent.admission.prefill_queue import PrefillQueue
 from tests.support.simulated_data_plane import compute_refused_share, simulate_data_plane
 
 
@@ -45,3 +47,11 @@ def test_late_first_tokens_correct_the_estimates_although_the_clock_advances_dur
         plane.loop.run_for(22)
     assert plane.replicas[0].capacity.prefill.tokens_per_s == pytest.approx(1000, rel=0.1)
     assert max(each.ttft_s or 0 for each in attempts[len(attempts) // 2 :]) < plane.config.ttft_target_s
+
+
+@pytest.mark.parametrize("uncertain_token_count", [0, 150])
+def test_engine_gets_more_work_behind_a_prompt_that_may_be_cached(uncertain_token_count):
+    queue = PrefillQueue(SimpleNamespace(prefill_tokens_per_s=1000, first_token_s=0.2))
+    queue.add_prompt("prompt", 150, 0.0, uncertain_token_count=uncertain_token_count)
+    assert queue.get_free_time(0.0) == pytest.approx((150 - uncertain_token_count) / 1000)
+    assert queue.get_wait_s(0.0) == pytest.approx(0.15)
