@@ -1,6 +1,7 @@
 """Runs one case in private user, network and PID namespaces."""
 
 import json
+import math
 import os
 import resource
 import statistics
@@ -14,8 +15,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
+import numpy
 import psutil
 
+from benchmarks.router.alternating_router import SLICE_S, WASHOUT_S
 from benchmarks.router.model import (
     DISTURBANCE_INTERVAL_S,
     TOKEN_BYTES,
@@ -45,6 +48,8 @@ def run_case(case, tools, cores):
     if completed.returncode:
         raise RuntimeError(f"{case} failed:\n{log[-3000:]}")
     result = msgspec.json.decode(completed.stdout, type=Result)
+    if case.alternates_accounting:
+        print(*(line for line in log.splitlines() if line.startswith("# accounting")), file=sys.stderr)
     if result.error_count:
         print(f"{case} had {result.error_count} errors:\n{log[-1000:]}", file=sys.stderr)
     return result
@@ -68,6 +73,40 @@ def sample_usage(case, proxy_processes, support_processes_by_core, sample_time):
     else:
         proxy_cpu_s = read_cpu_s(proxy_processes)
     return [time.monotonic(), proxy_cpu_s, *map(read_cpu_s, support_processes_by_core.values())]
+
+
+def compare_slices(proxy_processes, end_time):
+    """Compare each slice with accounting to the mean of its neighbours, so that the host's drift cancels."""
+
+    def sample_cpu_s(at):
+        """The supervisor's other threads write the records. They lag, so all of their time counts."""
+        time.sleep(max(0.0, at - time.monotonic()))
+        main_s = int(Path(f"/proc/{proxy_processes[0].pid}/schedstat").read_text().split()[0]) / 1e9
+        return (
+            time.monotonic(),
+            read_cpu_s(proxy_processes[1:]),
+            main_s,
+            read_cpu_s(proxy_processes[:1]) - main_s,
+        )
+
+    first_index = 2 * math.ceil(time.monotonic() / SLICE_S / 2)
+    indexes = range(first_index, int(end_time / SLICE_S))
+    samples = numpy.array([[sample_cpu_s(i * SLICE_S + at) for at in (WASHOUT_S, SLICE_S)] for i in indexes])
+    durations = samples[:, 1] - samples[:, 0]
+    loads = durations[:, 1:3] / durations[:, :1]
+    costs = (loads[1:-1:2] - (loads[:-2:2] + loads[2::2]) / 2) / (base_load := loads[::2].sum(axis=1).mean())
+    # Neighbouring differences share a slice, which adds a third to the variance of their mean.
+    errors = 1.96 * costs.std(axis=0) * math.sqrt(4 / 3 / len(costs))
+    elapsed_s, *_, thread_s = samples[-1, 1] - samples[0, 0]
+    print(
+        f"# accounting, of a router at {base_load:.0%} of a core, 95% intervals over {len(costs)} slices:",
+        *(
+            f"{name} {cost:.2%} ± {error:.2%},"
+            for name, cost, error in zip(("worker", "supervisor"), costs.mean(axis=0), errors, strict=True)
+        ),
+        f"its other threads at most {2 * thread_s / elapsed_s / base_load:.2%}",
+        file=sys.stderr,
+    )
 
 
 def start_generators(case, tools, deployment, window_start):
@@ -152,6 +191,8 @@ def measure_case(case, tools, cores):
         run_storm, case, tools, deployment, window_start + 1
     )
     before = sample_usage(case, proxy_processes, support_processes, window_start)
+    if case.alternates_accounting:
+        compare_slices(proxy_processes, window_start + case.window_s - 1)
     after = sample_usage(case, proxy_processes, support_processes, window_start + case.window_s)
     grown_kib = read_resident_kib(proxy_processes) - idle_kib
     elapsed_s, proxy_cpu_s, *support_cpu_s = (end - start for start, end in zip(before, after, strict=True))

@@ -38,6 +38,9 @@ class Case(msgspec.Struct, frozen=True, kw_only=True):
     has_client_tls: bool = False
     has_internal_tls: bool = False
     has_usage_records: bool = False
+    key_options: str = ""
+    alternates_accounting: bool = False
+    """Usage records and limits per minute are switched off in every other slice of time."""
     flush_interval_s: float = 0.0
     has_fixed_interval: bool = False
     """Agents flush at flush_interval_s whatever the router asks for, so that versions do equal work."""

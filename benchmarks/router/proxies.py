@@ -173,6 +173,8 @@ class Deployment:
         )
         for index in range(replica_count):
             wait_until_listening(FIRST_REPLICA_PORT + index)
+        if case.alternates_accounting:
+            role_command = (sys.executable, "-P", Path(__file__).with_name("alternating_router.py"))
         router = self.start_process(
             self.proxy_cores, *role_command, "router", "--config", "service.json", env=environment
         )
@@ -193,9 +195,9 @@ class Deployment:
     def _build_service_config(self):
         case, directory = self._case, Path.cwd()
         Path("secret").write_text("benchmark-api-key")
-        security = dict.fromkeys(
-            ("cluster_token_file", "admin_token_file", "api_keys_file"), f"{directory}/secret"
-        )
+        Path("keys").write_text(f"benchmark-api-key {case.key_options}")
+        security = dict.fromkeys(("cluster_token_file", "admin_token_file"), f"{directory}/secret")
+        security["api_keys_file"] = f"{directory}/keys"
         if case.has_internal_tls:
             security["tls"] = self._authority.issue_node_certificate("node", ["127.0.0.1"])
         region = {

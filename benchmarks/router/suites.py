@@ -139,14 +139,22 @@ def list_peak_jobs(routers, _peers):
             yield Job(f"{interval_s}/{proxy}", case.with_streams(BASELINE_STREAM_COUNT), measure_once)
 
 
+RATE_OPTIONS = "requests_per_minute=100000000 tokens_per_minute=100000000000"
+
+
 def list_usage_jobs(routers, _peers):
-    """With and without usage records. Answers of one token are the worst case for them."""
+    """With and without usage records and limits per minute. Answers of one token are their worst case.
+
+    Separate runs differ by more than that cost, so one router also alternates between the two.
+    """
     chat = Case(proxy=routers[0], flush_interval_s=DEFAULT_FLUSH_INTERVAL_S, has_fixed_interval=True)
     chat = replace(chat, replica_count=USUAL_REPLICA_COUNT).with_streams(BASELINE_STREAM_COUNT)
     one_token = Case(proxy=routers[0], replica_count=32, preload_s=0, **SHAPES["keep-alive"])
     for name, case in {"chat": chat, "one-token": one_token}.items():
         yield Job(f"{name}/off", case, measure_once)
-        yield Job(f"{name}/on", replace(case, has_usage_records=True), measure_once)
+        case = replace(case, has_usage_records=True, key_options=RATE_OPTIONS)
+        yield Job(f"{name}/on", case, measure_once)
+        yield Job(f"{name}/alternating", replace(case, alternates_accounting=True, window_s=60), measure_once)
 
 
 def list_storm_jobs(routers, _peers):

@@ -21,7 +21,7 @@ from spotmesh.router.admission.cost_meter import CostMeter
 from spotmesh.router.balancing.cells import CellPlanner
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
 from spotmesh.router.process.worker import Worker
-from spotmesh.router.telemetry.messages import ApiKeys, WorkerReport
+from spotmesh.router.telemetry.messages import ApiKeys, WorkerMessage, WorkerReport
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, attach_link
 from spotmesh.sim.engine import SleepingEngine
@@ -141,12 +141,13 @@ class IdleCostMeter(CostMeter):
 
 
 class SupervisorEnd(Link):
-    decoder = msgspec.msgpack.Decoder(WorkerReport)
+    decoder = msgspec.msgpack.Decoder(WorkerMessage)
     max_silent_intervals = 600
     report = None
 
     def handle_message(self, message):
-        self.report = message
+        if isinstance(message, WorkerReport):
+            self.report = message
 
 
 class DataPlane:

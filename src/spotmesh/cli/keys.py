@@ -17,7 +17,9 @@ from spotmesh.config.base import ConfigError
 from spotmesh.protocol.openai import ApiKey
 from spotmesh.router.auth.api_keys import (
     FLEX_OPTION,
+    MAX_RATE,
     OPTION_VALUE_RULE,
+    RATE_OPTIONS,
     check_geographies,
     is_option_value,
     load_api_keys,
@@ -63,6 +65,10 @@ def _edit_lines(keys_file: str) -> Iterator[list[str]]:
         raise ConfigError(f"{keys_file}: the file is not UTF-8") from None
 
 
+def _format_rates(*rates: int | None) -> list[str]:
+    return [f"{option}={rate}" for option, rate in zip(RATE_OPTIONS, rates, strict=True) if rate]
+
+
 def add_key(
     config_file: ConfigOption,
     is_flex: Annotated[bool, typer.Option("--flex", help="Its requests use only spare capacity.")] = False,
@@ -74,6 +80,12 @@ def add_key(
         list[str] | None,
         typer.Option("--geography", help="Its prompts and answers stay here. Repeat it to permit several."),
     ] = None,
+    requests_per_minute: Annotated[
+        int | None, typer.Option(min=1, max=MAX_RATE, help="Over all routers.")
+    ] = None,
+    tokens_per_minute: Annotated[
+        int | None, typer.Option(min=1, max=MAX_RATE, help="Of prompts and answers.")
+    ] = None,
 ) -> None:
     """Generate a key, append it to the file and print it."""
     options = [FLEX_OPTION] if is_flex else []
@@ -82,6 +94,7 @@ def add_key(
             if not is_option_value(value):
                 raise ConfigError(f"--{option} must consist of {OPTION_VALUE_RULE}, not {value!r}")
             options.append(f"{option}={value}")
+    options += _format_rates(requests_per_minute, tokens_per_minute)
     config = read_config(config_file)
     if geographies:
         check_geographies([ApiKey(geographies=tuple(geographies))], config)
@@ -101,6 +114,7 @@ def list_keys(
         details = f" {format_key_id(key.id)} {FLEX_OPTION if key.is_flex else 'standard'} {key.name}".rstrip()
         if key.geographies is not None:
             details += f" geography={','.join(key.geographies)}"
+        details = " ".join([details, *_format_rates(key.requests_per_minute, key.tokens_per_minute)])
         typer.echo(secret[-KEY_SUFFIX_LENGTH:].decode() + (details if is_verbose else ""))
 
 

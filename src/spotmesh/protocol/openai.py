@@ -32,6 +32,9 @@ _ANTHROPIC_ERROR_TYPES = {
 class ApiError(Exception):
     """A request fails with this HTTP status and error object."""
 
+    retry_delay_s = 0.0
+    """If positive, no earlier retry can succeed."""
+
     def __init__(self, status: int, code: str, message: str, param: str | None = None) -> None:
         super().__init__(message)
         self.status = status
@@ -85,6 +88,13 @@ class ApiKey(msgspec.Struct, frozen=True, gc=False):
     """For usage records. Several keys may have the same."""
     geographies: tuple[str, ...] | None = None
     """Sorted. Its prompts and answers stay in these. None: anywhere."""
+    requests_per_minute: int = 0
+    tokens_per_minute: int = 0
+    """Both over all routers. 0: no limit."""
+
+    @property
+    def has_rate_limit(self) -> bool:
+        return bool(self.requests_per_minute or self.tokens_per_minute)
 
 
 DEFAULT_API_KEY = ApiKey()

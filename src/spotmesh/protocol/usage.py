@@ -4,7 +4,7 @@ from typing import Any, Literal, NamedTuple
 
 import msgspec
 
-UsageOutcome = Literal["completed", "cancelled", "failed", "refused", "invalid", "moved"]
+UsageOutcome = Literal["completed", "cancelled", "failed", "refused", "limited", "invalid", "moved"]
 
 
 class TokenUsage(NamedTuple):

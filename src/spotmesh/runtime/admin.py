@@ -201,6 +201,38 @@ def get_admin_url(address: str, security: SecurityConfig) -> str:
     return f"{'https' if security.tls else 'http'}://{address}"
 
 
+@contextlib.asynccontextmanager
+async def _open_session(
+    address: str, security: SecurityConfig, timeout_s: float
+) -> AsyncIterator[aiohttp.ClientSession]:
+    """Raise AdminError if the endpoint is unreachable."""
+    context = create_tls_context(security.tls, is_server=False) if security.tls else True
+    try:
+        async with aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(resolver=HostResolver(), force_close=True, ssl=context),
+            headers={"Authorization": f"Bearer {read_secrets(security.admin_token_file)[0]}"},
+            timeout=aiohttp.ClientTimeout(total=timeout_s),
+        ) as session:
+            yield session
+    except (aiohttp.ClientError, TimeoutError) as error:
+        is_refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
+        error_type = AdminConnectionRefusedError if is_refused else AdminError
+        raise error_type(f"{address} is unreachable: {str(error) or 'timeout'}") from None
+
+
+@contextlib.asynccontextmanager
+async def open_admin_socket(
+    address: str, security: SecurityConfig, path: str, timeout_s: float
+) -> AsyncIterator[aiohttp.ClientWebSocketResponse]:
+    """timeout_s limits the handshake, and is the interval of heartbeats. Raise AdminError on a failure."""
+    url, server_name = get_admin_url(address, security) + path, STORE_ACCESS_NAME if security.tls else None
+    async with (
+        _open_session(address, security, timeout_s) as session,
+        session.ws_connect(url, heartbeat=timeout_s, server_hostname=server_name) as socket,
+    ):
+        yield socket
+
+
 async def call_admin(
     address: str,
     security: SecurityConfig,
@@ -211,25 +243,12 @@ async def call_admin(
     timeout_s: float = 2.0,
 ) -> bytes:
     """Return the body of a successful reply, or raise AdminError."""
-    try:
-        async with (
-            aiohttp.TCPConnector(resolver=HostResolver(), force_close=True) as connector,
-            aiohttp.request(
-                method,
-                get_admin_url(address, security) + path,
-                json=json,
-                connector=connector,
-                headers={"Authorization": f"Bearer {read_secrets(security.admin_token_file)[0]}"},
-                timeout=aiohttp.ClientTimeout(total=timeout_s),
-                ssl=create_tls_context(security.tls, is_server=False) if security.tls else True,
-                server_hostname=STORE_ACCESS_NAME if security.tls else None,
-            ) as response,
-        ):
-            body = await response.read()
-    except (aiohttp.ClientError, TimeoutError) as error:
-        is_refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
-        error_type = AdminConnectionRefusedError if is_refused else AdminError
-        raise error_type(f"{address} is unreachable: {str(error) or 'timeout'}") from None
+    url, server_name = get_admin_url(address, security) + path, STORE_ACCESS_NAME if security.tls else None
+    async with (
+        _open_session(address, security, timeout_s) as session,
+        session.request(method, url, json=json, server_hostname=server_name) as response,
+    ):
+        body = await response.read()
     if not response.ok:
         raise AdminError(body.decode(errors="replace").strip(), response.status)
     return body

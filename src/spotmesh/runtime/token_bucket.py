@@ -27,6 +27,10 @@ class TokenBucket:
         """Take a token even if that leaves a debt."""
         self._token_count -= 1
 
+    def borrow_tokens(self, count: float, now: float) -> None:
+        """Take count tokens even if that leaves a debt. A negative count returns tokens."""
+        self._token_count, self._updated_at = self.get_token_count(now) - count, now
+
     def set_rate(self, tokens_per_s: float, max_token_count: float, now: float) -> None:
         """Also discard the tokens above max_token_count."""
         self._token_count = min(self.get_token_count(now), max_token_count)

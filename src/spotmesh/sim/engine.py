@@ -23,6 +23,7 @@ from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.config.engine import WITHHELD_OUTPUTS, WithheldOutput
+from spotmesh.protocol.openai import parse_segments
 from spotmesh.sim.engine_clock import EngineClock
 from spotmesh.sim.engine_decoder import Decoder
 from spotmesh.sim.engine_request import parse_engine_request
@@ -120,6 +121,9 @@ class SleepingEngine:
 
     async def fetch_kv_share(self) -> float | None:
         return self.kv_used_tokens / self.kv_capacity_tokens if self.kv_capacity_tokens else None
+
+    async def count_tokens(self, body: bytes) -> int:
+        return count_prompt_tokens(sum(map(len, parse_segments("messages", body))))
 
     def set_speed(self, speed: float) -> None:
         """Run at speed times the normal rate. 0 hangs the engine."""

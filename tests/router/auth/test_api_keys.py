@@ -98,6 +98,7 @@ def test_repeated_line_cannot_widen_the_geographies(tmp_path, text, expected_geo
             for option in ("geograpy=europe", "geography=", "geography europe", "geography=a, b")
         ),
         "KEY geography=a geography=b",
+        *(f"KEY requests_per_minute={value}" for value in ("0", "-1", "1,000", "1e3", "\u0663", "9" * 5000)),
         "KEY\nKEY Geography=europe",
         "KEY geography:europe\nKEY",
         "KEY name=acme\n  geography=europe",

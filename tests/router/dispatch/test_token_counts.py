@@ -107,7 +107,7 @@ async def test_full_queue_refuses_and_a_client_that_leaves_is_forgotten(tmp_path
 
 
 async def test_engine_that_cannot_count_gets_no_request(tmp_path):
-    async with start_data_plane(tmp_path) as plane:
+    async with start_data_plane(tmp_path, engines=[ScriptedEngine()]) as plane:
         reply = await plane.exchange(format_request({"messages": MESSAGES}, path=COUNT_PATH))
     assert reply.startswith(b"HTTP/1.1 404")
     assert b"counts tokens" in reply

@@ -20,16 +20,20 @@ from spotmesh.protocol.openai import ApiKey
 from spotmesh.runtime.credentials import MIN_SECRET_LENGTH, is_heading
 
 FLEX_OPTION = "flex"
+RATE_OPTIONS = ("requests_per_minute", "tokens_per_minute")
+MAX_RATE = 10**15 - 1
 OPTION_VALUE_RULE = "ASCII letters, digits, `.`, `_` and `-`"
 is_option_value = re.compile(r"[\w.-]+", re.ASCII).fullmatch
 _VALUE_MATCHERS = {
     "group": is_option_value,
     "name": is_option_value,
     "geography": re.compile(r"[\w.-]+(,[\w.-]+)*", re.ASCII).fullmatch,
+    **dict.fromkeys(RATE_OPTIONS, re.compile(r"[1-9][0-9]{0,14}").fullmatch),
 }
 _OPTIONS_RULE = (
-    f"{FLEX_OPTION!r}, 'group=NAME', 'name=NAME' and 'geography=NAME[,NAME...]', "
-    f"where NAME consists of {OPTION_VALUE_RULE}"
+    f"{FLEX_OPTION!r}, 'group=NAME', 'name=NAME', 'geography=NAME[,NAME...]', 'requests_per_minute=N' and "
+    f"'tokens_per_minute=N', where N has only digits and is positive, "
+    f"and NAME consists of {OPTION_VALUE_RULE}"
 )
 _COMPARED_BLOCK_BYTES = 16 << 10
 
@@ -60,6 +64,8 @@ def _create_key(secret: bytes, options: dict[str, str], earlier_key: ApiKey | No
         group_id=_compute_id(options["group"].encode(), b"spotmesh-group") if "group" in options else 0,
         name=options.get("name", ""),
         geographies=tuple(sorted(set.intersection(*limits))) if limits else None,
+        requests_per_minute=int(options.get("requests_per_minute", 0)),
+        tokens_per_minute=int(options.get("tokens_per_minute", 0)),
     )
 
 

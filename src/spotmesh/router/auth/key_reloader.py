@@ -32,6 +32,9 @@ class KeyGrants:
             raise ConfigError(self._file.errors[0])
         self._keys = dict(self._file.keys)
         self._geography_counts = Counter(key.geographies for key in self._keys.values())
+        self.found_rate_limit = asyncio.Event()
+        if any(key.has_rate_limit for key in self._keys.values()):
+            self.found_rate_limit.set()
         self.errors: list[str] = []
         self._set_errors(self._file.errors)
 
@@ -77,6 +80,8 @@ class KeyGrants:
             if key := self._file.keys.get(secret):
                 self._keys[secret] = key
                 self._geography_counts[key.geographies] += 1
+                if key.has_rate_limit:
+                    self.found_rate_limit.set()
             else:
                 del self._keys[secret]
 

@@ -18,6 +18,7 @@ from spotmesh.protocol.openai import BYTES_PER_TOKEN, ApiError, ApiKey, Completi
 from spotmesh.router import errors
 from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S
 from spotmesh.router.auth.api_keys import describe_key
+from spotmesh.router.auth.rate_limiter import RATE_LIMIT_CODE
 from spotmesh.router.dispatch.dispatcher import Dispatcher
 from spotmesh.router.dispatch.resident_streams import relocate_streams
 from spotmesh.router.dispatch.resume_api import (
@@ -201,7 +202,13 @@ class Api:
         self, connection: HttpConnection, request: HttpRequest, key: RequestKey | None, serial_number: int
     ) -> None:
         admission, dispatcher = self._admission, self._dispatcher
+        limits = dispatcher.key_limits if request.api_key.has_rate_limit else None
+        if limits and (error := limits.admit_request(request)):
+            self._reject_request(connection, request, error)
+            return
         if admission.is_overloaded() or self._should_fail_over(connection, request):
+            if limits:
+                limits.reserve_tokens(request, None)
             is_flex = request.api_key.is_flex or b'"flex"' in request.body
             if not is_flex and _is_demand(request, key):
                 self._counters.totals["prompt_tokens"] += len(request.body) // BYTES_PER_TOKEN
@@ -209,6 +216,7 @@ class Api:
             self._reject_request(connection, request, errors.ROUTER_OVERLOADED, is_flex=is_flex)
             return
         completion = self._parse_request(request)
+        reserved_count = limits.reserve_tokens(request, completion) if limits else 0.0
         demand_token_count = 0
         if not completion.is_flex and _is_demand(request, key):
             demand_token_count = completion.prompt_token_count
@@ -231,6 +239,8 @@ class Api:
         else:
             stream = Stream(dispatcher, connection, completion, request.request_id, tenant, completion_id)
         stream.demand_token_count = demand_token_count
+        if limits:
+            limits.track_stream(stream, request.api_key, reserved_count)
         dispatcher.add_stream(stream, link, key)
 
     def _admit_reconnect(
@@ -251,6 +261,9 @@ class Api:
             connection.handle_internal_error()
 
     def _count_tokens(self, connection: HttpConnection, request: HttpRequest) -> None:
+        if request.api_key.has_rate_limit and (error := self._dispatcher.key_limits.admit_request(request)):
+            self._send_count(connection, request, None, error)
+            return
         if self._admission.is_overloaded():
             self._send_count(connection, request, None, errors.ROUTER_OVERLOADED)
             return
@@ -385,7 +398,10 @@ def _is_demand(request: HttpRequest, key: RequestKey | None) -> bool:
     return not (_is_sdk_retry(request) and (key is None or is_resumable(request)))
 
 
-def _classify_error(error: ApiError) -> Literal["invalid", "refused"]:
+def _classify_error(error: ApiError) -> Literal["invalid", "limited", "refused"]:
+    """Only `refused` is demand, and a fault of the service."""
+    if error.code == RATE_LIMIT_CODE:
+        return "limited"
     return "refused" if error.status in (429, 503) else "invalid"
 
 

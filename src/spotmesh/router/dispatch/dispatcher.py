@@ -1,6 +1,7 @@
 """Tracks a worker's links and open streams, and connects admission, balancing and resumption."""
 
 import math
+import random
 import time
 from collections import OrderedDict
 from collections.abc import Callable
@@ -12,10 +13,12 @@ from spotmesh.protocol.frames import Cut, SetFlushInterval
 from spotmesh.protocol.ledger import RequestKey
 from spotmesh.router import errors
 from spotmesh.router.admission.decision import Admission
+from spotmesh.router.auth.rate_limiter import RateLimiter
 from spotmesh.router.balancing.balancer import Balancer
 from spotmesh.router.balancing.overflow import OverflowLinks
 from spotmesh.router.dispatch.evacuation import Evacuator
 from spotmesh.router.dispatch.heartbeats import Heartbeats
+from spotmesh.router.dispatch.key_limits import KeyLimits
 from spotmesh.router.dispatch.reconnection import Reconnector
 from spotmesh.router.dispatch.resumption import Resumer
 from spotmesh.router.replicas import health
@@ -46,6 +49,8 @@ class Dispatcher:
         self.bounds = derive_replica_bounds(config)
         self.counters = Counters()
         self.usage_recorder: UsageRecorder | None = None
+        self.rate_limiter = RateLimiter(random.random)
+        self.key_limits = KeyLimits(self.rate_limiter)
         self.send_queue = SendQueue(1 / config.replica.tokens_per_s)
         self.balancer = Balancer(config, self.bounds)
         self.placements = self.balancer.placements

@@ -124,6 +124,7 @@ class ResumeApi:
         dispatcher.balancer.assign_key(completion)
         stream = self.create_stream(connection, request, key, completion, cursor.completion_id)
         stream.restore_position(reconnect)
+        dispatcher.key_limits.track_reconnect(stream, request.api_key)
         dispatcher.add_stream(stream, None, key)
         dispatcher.counters.totals["reconnects"] += 1
         reconnector.attach_stream(stream, cursor.replica)

@@ -19,16 +19,20 @@ CORS_HEADERS = (
     b"Access-Control-Allow-Origin: *\r\n"
     b"Access-Control-Expose-Headers: "
     b"x-request-id, request-id, retry-after, retry-after-ms, x-should-retry, spotmesh-resume, "
-    b"spotmesh-region, spotmesh-revision\r\n"
+    b"spotmesh-region, spotmesh-revision, x-ratelimit-limit-requests, x-ratelimit-remaining-requests, "
+    b"x-ratelimit-reset-requests, x-ratelimit-limit-tokens, x-ratelimit-remaining-tokens, "
+    b"x-ratelimit-reset-tokens\r\n"
 )
 """Any origin is safe, because a browser attaches no key by itself."""
 RETRY_DELAY_RANGE_MS = (1000, 3000)
 """The SDKs add no jitter to a server's hint, so the hint carries it."""
 
-_RETRY_HEADERS = [
-    b"Retry-After: %d\r\nretry-after-ms: %d\r\n" % (math.ceil(delay_ms / 1000), delay_ms)
-    for delay_ms in range(*RETRY_DELAY_RANGE_MS, 10)
-]
+
+def _format_retry_headers(delay_ms: int) -> bytes:
+    return b"Retry-After: %d\r\nretry-after-ms: %d\r\n" % (math.ceil(delay_ms / 1000), delay_ms)
+
+
+_RETRY_HEADERS = [_format_retry_headers(delay_ms) for delay_ms in range(*RETRY_DELAY_RANGE_MS, 10)]
 _REASONS = {status.value: status.phrase.encode() for status in HTTPStatus}
 
 
@@ -43,6 +47,9 @@ def format_response(status: int, body: bytes, headers: bytes = b"") -> bytes:
 
 
 def format_error_headers(error: ApiError, *, is_retryable: bool = True) -> bytes:
+    if error.retry_delay_s:
+        delay_ms = math.ceil(1000 * error.retry_delay_s + random.random() * RETRY_DELAY_RANGE_MS[0])
+        return _format_retry_headers(delay_ms) + b"x-should-retry: true\r\n"
     if error.status in (429, 503, 504) or error.code in ("request_in_progress", "request_unconfirmed"):
         advice = b"x-should-retry: true\r\n" if is_retryable else b"x-should-retry: false\r\n"
         return _RETRY_HEADERS[int(random.random() * len(_RETRY_HEADERS))] + advice

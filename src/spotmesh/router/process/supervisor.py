@@ -24,6 +24,7 @@ from spotmesh.router.directory import Directory, DirectoryUpdate
 from spotmesh.router.process.certificate_expiry import CertificateExpiry
 from spotmesh.router.process.controller_links import ControllerLinks
 from spotmesh.router.process.isolation_monitor import UPTIMES_PATH, IsolationMonitor
+from spotmesh.router.process.limit_exchange import KEY_USAGE_PATH, LimitExchange
 from spotmesh.router.process.startup_checks import check_worker_cpus, claim_addresses
 from spotmesh.router.process.weight_port import (
     DRAIN_ANNOUNCEMENT_S,
@@ -67,6 +68,8 @@ class Supervisor:
         self._pool = WorkerPool(
             config, name, self._credentials, loop_factory, self._get_initial_messages, self._add_report
         )
+        self._limits = LimitExchange(config, name, self._pool.broadcast)
+        self._pool.on_usages = self._limits.add_worker_usages
         self._store = open_store(config.control_store, config.security)
         self._planner = CellPlanner(config, name)
         self._directory = Directory(self._store, self._publish_update)
@@ -104,6 +107,7 @@ class Supervisor:
             background.append(tasks.create_task(self._follower.run()))
             background.append(tasks.create_task(self._report_demand()))
             background.append(tasks.create_task(self._monitor.run()))
+            background.append(tasks.create_task(self._limits.run(self._key_grants.found_rate_limit)))
             background.append(tasks.create_task(self._track_dependencies()))
             background.append(tasks.create_task(self._key_grants.follow_file(self._pool.broadcast)))
             for name, controller in self._config.controllers.items():
@@ -173,6 +177,7 @@ class Supervisor:
                         web.get("/status", self._get_status),
                         web.get(REPLICAS_PATH, self._list_replicas),
                         web.get(CONFIGURATION_PATH, self._get_config_report),
+                        web.get(KEY_USAGE_PATH, self._limits.serve_peer),
                         web.get(UPTIMES_PATH, self._get_uptimes),
                     ],
                     reuse_port=True,
@@ -195,6 +200,7 @@ class Supervisor:
         """A worker listens only after the directory has arrived, and so has all keys by then."""
         yield from self._key_grants.build_snapshot()
         yield self._monitor.isolation
+        yield self._limits.build_snapshot()
         yield from self._changes.values()
         if self._directory.is_loaded:
             yield msgspec.structs.replace(self._directory.build_snapshot(), cell=self._planner.plan)

@@ -15,8 +15,10 @@ from spotmesh.config.live import merge_live_settings
 from spotmesh.config.service import ServiceConfig
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.protocol.control import HUNG_SPEED
+from spotmesh.protocol.key_usage import KeyLevels, KeyUsages
 from spotmesh.router import errors
 from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S
+from spotmesh.router.auth.rate_limiter import RateLimiter
 from spotmesh.router.dispatch.api import Api
 from spotmesh.router.dispatch.checkpoint_backups import CheckpointBackups
 from spotmesh.router.dispatch.dispatcher import Dispatcher
@@ -62,8 +64,10 @@ class _SupervisorLink(Link[SupervisorMessage]):
     decoder = msgspec.msgpack.Decoder(SupervisorMessage)
     max_silent_intervals = sys.maxsize
 
-    def __init__(self, config: ServiceConfig, api: Api, subset: LinkSubset) -> None:
+    def __init__(self, config: ServiceConfig, api: Api, subset: LinkSubset, limiter: RateLimiter) -> None:
         super().__init__()
+        self._limiter = limiter
+        limiter.schedule_report = self._schedule_usages
         self._config = config
         self._api = api
         self._subset = subset
@@ -71,7 +75,9 @@ class _SupervisorLink(Link[SupervisorMessage]):
         self.isolation = Isolation()
 
     def handle_message(self, message: SupervisorMessage) -> None:
-        if isinstance(message, ApiKeys):
+        if isinstance(message, KeyLevels):
+            self._limiter.set_levels(message)
+        elif isinstance(message, ApiKeys):
             self._api.set_keys(message)
         elif isinstance(message, Isolation):
             self.isolation = message
@@ -84,6 +90,11 @@ class _SupervisorLink(Link[SupervisorMessage]):
         else:
             self.has_directory = True
             self._subset.apply_update(message)
+
+    def _schedule_usages(self, delay_s: float) -> None:
+        asyncio.get_running_loop().call_later(
+            delay_s, lambda: self.send(KeyUsages(self._limiter.take_usages()))
+        )
 
 
 class Worker:
@@ -109,7 +120,7 @@ class Worker:
         self._api = Api(config, self.dispatcher, CursorCodec(admin_token))
         self._api.is_behind_balancer = router.weight_port is not None
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
-        self._supervisor = _SupervisorLink(config, self._api, self._subset)
+        self._supervisor = _SupervisorLink(config, self._api, self._subset, self.dispatcher.rate_limiter)
         self._maintain_overflow_links = partial(
             maintain_overflow_links, config, name, self._credentials, self.dispatcher
         )

@@ -13,9 +13,10 @@ from multiprocessing.process import BaseProcess
 import msgspec
 
 from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.key_usage import KeyUsage, KeyUsages
 from spotmesh.router.process.siblings import SiblingGroup
 from spotmesh.router.process.worker import run_worker
-from spotmesh.router.telemetry.messages import SupervisorMessage, WorkerReport
+from spotmesh.router.telemetry.messages import SupervisorMessage, WorkerMessage, WorkerReport
 from spotmesh.router.telemetry.summary import DRAINING_REASON
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import Link, attach_link
@@ -31,8 +32,8 @@ longer, because no sibling could serve in its place."""
 logger = logging.getLogger(__name__)
 
 
-class _WorkerLink(Link[WorkerReport]):
-    decoder = msgspec.msgpack.Decoder(WorkerReport)
+class _WorkerLink(Link[WorkerMessage]):
+    decoder = msgspec.msgpack.Decoder(WorkerMessage)
     max_silent_intervals = 60
     max_write_buffer_bytes = math.inf
     """A new worker gets all API keys at once. One that stops reading is silent too."""
@@ -49,7 +50,10 @@ class _WorkerLink(Link[WorkerReport]):
         for message in self._pool.get_initial_messages():
             self.send(message)
 
-    def handle_message(self, message: WorkerReport) -> None:
+    def handle_message(self, message: WorkerMessage) -> None:
+        if isinstance(message, KeyUsages):
+            self._pool.on_usages(message.usages)
+            return
         self.max_silent_intervals = round(MAX_SILENT_S / self.heartbeat_interval_s)
         self.stream_count = message.stream_count
         self._pool.on_report(message)
@@ -82,6 +86,7 @@ class WorkerPool:
         """The latest report of each live worker."""
         self.get_initial_messages = get_initial_messages
         self.on_report = on_report
+        self.on_usages: Callable[[dict[int, KeyUsage]], None] = lambda usages: None
         self._config = config
         self._name = name
         self._credentials = credentials

@@ -1,6 +1,7 @@
 """The part of a stream that counters, the request log and usage records see."""
 
 import time
+from collections.abc import Callable
 
 from spotmesh.protocol.frames import Finish
 from spotmesh.protocol.openai import ApiError, CompletionRequest
@@ -28,6 +29,7 @@ class AccountedStream(Assignment):
         "admitted_at",
         "demand_token_count",
         "finish",
+        "on_end",
         "reconnect_count",
         "request",
         "request_id",
@@ -46,6 +48,7 @@ class AccountedStream(Assignment):
         self._ttft_s: float | None = None
         self.finish: Finish | None = None
         self.resume_count = self.reconnect_count = 0
+        self.on_end: Callable[[AccountedStream], None] | None = None
         self._error: ApiError | None = None
         self._usage_recorder: UsageRecorder | None = None
 
@@ -56,6 +59,11 @@ class AccountedStream(Assignment):
     @property
     def has_first_token(self) -> bool:
         return self._ttft_s is not None
+
+    @property
+    def is_refused(self) -> bool:
+        """Valid in on_end."""
+        return self._error in _REFUSALS
 
     def start_usage_record(self, recorder: UsageRecorder) -> None:
         self._usage_recorder = recorder
@@ -102,6 +110,8 @@ class AccountedStream(Assignment):
             error = self._error
             usage_outcome = "refused" if error in _REFUSALS else _USAGE_OUTCOMES.get(outcome, "moved")
             self._usage_recorder.record_stream(self, usage_outcome, error.code if error else None)
+        if self.on_end is not None:
+            self.on_end(self)
         # A raised error's traceback would keep this stream in a reference cycle.
         self._error = None
 

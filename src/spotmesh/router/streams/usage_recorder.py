@@ -36,6 +36,11 @@ def _estimate_usage(stream: "AccountedStream") -> TokenUsage:
     return usage if usage.prompt_tokens else usage._replace(prompt_tokens=request.prompt_token_count)
 
 
+def count_stream_usage(stream: "AccountedStream") -> TokenUsage:
+    reported_usage = stream.finish and stream.finish.usage
+    return TokenUsage(*reported_usage) if reported_usage else _estimate_usage(stream)
+
+
 class UsageRecorder:
     def __init__(self, buffer: ring.UsageBuffer) -> None:
         self._buffer = buffer

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from spotmesh.config.live import Document
+from spotmesh.protocol.key_usage import KeyLevels, KeyUsages
 from spotmesh.protocol.openai import ApiKey
 from spotmesh.router.directory import DirectoryUpdate
 from spotmesh.router.telemetry.counters import Counters
@@ -36,7 +37,7 @@ class ReloadCertificates(msgspec.Struct, tag=True):
     """A signal would end a worker that is still starting."""
 
 
-class WorkerReport(msgspec.Struct):
+class WorkerReport(msgspec.Struct, tag=True):
     counters: Counters
     """Since the previous report."""
     unready_reason: str | None
@@ -65,4 +66,5 @@ class WorkerReport(msgspec.Struct):
     """As in DemandReport."""
 
 
-SupervisorMessage = ApiKeys | DirectoryUpdate | Isolation | LiveSettings | ReloadCertificates
+SupervisorMessage = ApiKeys | DirectoryUpdate | Isolation | LiveSettings | ReloadCertificates | KeyLevels
+WorkerMessage = WorkerReport | KeyUsages

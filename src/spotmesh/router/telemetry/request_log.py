@@ -9,7 +9,7 @@ import msgspec
 
 from spotmesh.runtime.token_bucket import TokenBucket
 
-Outcome = Literal["invalid", "refused", "failed", "resumed"]
+Outcome = Literal["invalid", "limited", "refused", "failed", "resumed"]
 
 LINES_PER_S = 50
 BURST_LINES = 2000

@@ -1,0 +1,49 @@
+# Limits per key and minute
+
+## Problem
+
+A key's requests arrive unevenly at any of about 200 workers on 12 routers, up to 230 ms apart. Their sum must stay within 10% of its limit.
+No request may wait for another process, and routers and controllers die.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| A counter in the store | A round trip per request, and the store is allowed to be down. |
+| An equal part per worker | A client with one connection would get 0.5% of its limit. |
+| Parts that the controller allocates by demand | A dead router's part must be reclaimed, and parts freeze during an election. 60 requests a minute do not divide among 200 workers. |
+| A table in shared memory per router | It removes only the smallest delay, and needs a fixed size. |
+| **Every process has a copy of the whole bucket, and usage is passed around** | Chosen. Nothing is owned, so nothing is lost with a router. Overdrafts are debts, which makes the average exact. |
+
+Supervisors push usage to each other over WebSockets on their admin ports. A relay through the controllers' existing links would have needed no new connection, but it reports once a second.
+A connection begins with the sender's levels, so a restarted router does not grant a second minute.
+
+## Random admission near zero
+
+With copies alone, every worker sees the same refilled token and spends it, and the key then waits out the debt. So a worker that expects more attempts elsewhere
+within 150 ms than the remainder admits with the probability at which they fit. This is the global random drop of Raghavan et al., "Cloud Control with Distributed Rate Limiting" (2007).
+
+Usage over the limit, in every window of a minute from 90 s to 240 s. Virtual time, 80 ms between routers, one seed. Requests have 1,000 tokens on average.
+
+| Limit per minute | Offered per second | Workers | Copies alone | With random admission |
+|---|---|---|---|---|
+| 60 requests | 100 | 32 | 0.90 to 1.07 | 0.97 to 1.05 |
+| 60 requests | 500 | 192 | 0.73 to 1.25 | 0.97 to 1.03 |
+| 600 requests | 500 | 192 | 0.97 to 1.03 | 0.99 to 1.01 |
+| 6,000 requests | 500 | 192 | 0.99 to 1.01 | 1.00 |
+| 60,000 tokens | 100 | 32 | 0.88 to 1.09 | 0.97 to 1.04 |
+| 300,000 tokens | 50 | 32 | 0.97 to 1.01 | 0.98 to 1.01 |
+| 1,000,000 tokens | 500 | 192 | 0.97 to 1.04 | 0.99 to 1.00 |
+
+The first minute has 2.00 to 2.05 times the limit: the full bucket and its refill. A sliding window would not, but it serves a flooding key in bursts once a minute, which the policy would buy machines for.
+A smaller bucket would refuse clients that stay below their limit in every minute.
+
+On real processes, `test_usage_under_faults.py` admitted 81 of an allowed 82.3 while the leader and both routers were killed in turn.
+
+## Details that were wrong at first
+
+- Workers were to take the lower of their own and the reported level. A refund, such as for a rejected prompt of a million tokens, would then never have reached other workers. Token levels are now replaced.
+- The other workers' rate did not decay between reports, so the first request after a burst's `Retry-After` could be refused at random.
+- Refunding a request that is refused for capacity looks fair. But the bucket then stays full in a shortage, and all of the key's excess counts as demand.

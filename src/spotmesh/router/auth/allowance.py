@@ -1,0 +1,50 @@
+"""What an API key has left of its limits per minute. No I/O.
+
+Every worker and every supervisor has a copy. Workers report their usage to their supervisor, supervisors pass
+it to each other, and each returns the resulting levels to its workers. No process owns a part of a limit, so
+none has to be reclaimed when it dies. journal/decisions/rate-limits.md has the alternatives.
+"""
+
+import math
+
+from spotmesh.runtime.token_bucket import TokenBucket
+
+SYNC_INTERVAL_S = 0.02
+"""A process passes usage on this long after its first change."""
+ATTEMPT_MEMORY_S = 1.0
+
+
+def _create_bucket(limit: int) -> TokenBucket:
+    return TokenBucket(limit / 60, limit) if limit else TokenBucket(math.inf, math.inf)
+
+
+class Allowance:
+    """A bucket holds one minute's limit. Usage beyond it is a debt, so the average is exact."""
+
+    def __init__(self, requests_per_minute: int, tokens_per_minute: int) -> None:
+        self.limits = requests_per_minute, tokens_per_minute
+        self.requests = _create_bucket(requests_per_minute)
+        self.tokens = _create_bucket(tokens_per_minute)
+        self._attempts_per_s = self._attempted_at = 0.0
+
+    def set_limits(self, requests_per_minute: int, tokens_per_minute: int, now: float) -> None:
+        """What was used stays used."""
+        old_limits, old_buckets = self.limits, (self.requests, self.tokens)
+        self.limits = requests_per_minute, tokens_per_minute
+        self.requests, self.tokens = buckets = tuple(map(_create_bucket, self.limits))
+        for old_limit, old_bucket, bucket in zip(old_limits, old_buckets, buckets, strict=True):
+            if old_limit:
+                bucket.borrow_tokens(old_limit - old_bucket.get_token_count(now), now)
+
+    def add_attempts(self, count: int, now: float) -> float:
+        """Return the recent attempts per second."""
+        decay = math.exp((self._attempted_at - now) / ATTEMPT_MEMORY_S)
+        self._attempts_per_s, self._attempted_at = (
+            self._attempts_per_s * decay + count / ATTEMPT_MEMORY_S,
+            now,
+        )
+        return self._attempts_per_s
+
+    def is_full(self, now: float) -> bool:
+        levels = self.requests.get_token_count(now), self.tokens.get_token_count(now)
+        return levels[0] >= self.limits[0] and levels[1] >= self.limits[1]

@@ -1,0 +1,67 @@
+"""Applies a key's limits per minute to a request, from its arrival to the end of its stream."""
+
+import math
+import time
+from functools import partial
+
+from spotmesh.protocol.openai import BYTES_PER_TOKEN, ApiError, ApiKey, CompletionRequest
+from spotmesh.router.auth.rate_limiter import RateLimiter
+from spotmesh.router.http.request_reader import HttpRequest
+from spotmesh.router.streams.accounting import AccountedStream
+from spotmesh.router.streams.usage_recorder import count_stream_usage
+
+
+def _get_max_output_count(completion: CompletionRequest) -> float:
+    return (completion.max_tokens or math.inf) * completion.choice_count
+
+
+class KeyLimits:
+    """Call only for keys with has_rate_limit.
+
+    A request that is refused for capacity keeps its charge. It counts as demand, which the limit must bound.
+    """
+
+    def __init__(self, limiter: RateLimiter) -> None:
+        self._limiter = limiter
+
+    def admit_request(self, request: HttpRequest) -> ApiError | None:
+        """Call before the body is parsed, and before the request counts as demand."""
+        now = time.monotonic()
+        if error := self._limiter.admit_request(request.api_key, now):
+            request.response_headers += self._limiter.format_headers(request.api_key, now)
+        return error
+
+    def reserve_tokens(self, request: HttpRequest, completion: CompletionRequest | None) -> float:
+        """Return the charge. Without completion, the body's size stands for the prompt."""
+        key, now, token_count = request.api_key, time.monotonic(), 0.0
+        if key.tokens_per_minute and completion:
+            counts = completion.prompt_token_count, _get_max_output_count(completion)
+            token_count = self._limiter.reserve_tokens(key, *counts, now)
+        elif key.tokens_per_minute:
+            token_count = self._limiter.reserve_tokens(
+                key, len(request.body) // BYTES_PER_TOKEN, math.inf, now
+            )
+        request.response_headers += self._limiter.format_headers(key, now)
+        return token_count
+
+    def track_stream(self, stream: AccountedStream, key: ApiKey, reserved_count: float) -> None:
+        if key.tokens_per_minute:
+            stream.on_end = partial(self._settle_stream, key, reserved_count)
+
+    def track_reconnect(self, stream: AccountedStream, key: ApiKey) -> None:
+        """The first exchange, perhaps at a router that has died, has kept its reservation."""
+        if key.tokens_per_minute:
+            stream.on_end = partial(self._settle_reconnect, key)
+
+    def _settle_stream(self, key: ApiKey, reserved_count: float, stream: AccountedStream) -> None:
+        prompt_count, output_count, _ = count_stream_usage(stream)
+        difference = prompt_count + output_count - reserved_count
+        if stream.finish is None and (stream.handle or stream.is_refused):
+            difference = max(difference, 0.0)
+        self._limiter.settle_tokens(key, difference, output_count if stream.finish else 0, time.monotonic())
+
+    def _settle_reconnect(self, key: ApiKey, stream: AccountedStream) -> None:
+        """A cursor can be presented many times, so it gives no refund."""
+        reserved_count = min(_get_max_output_count(stream.request), self._limiter.get_mean_output_tokens(key))
+        if (difference := count_stream_usage(stream).completion_tokens - reserved_count) > 0:
+            self._limiter.settle_tokens(key, difference, 0, time.monotonic())
