@@ -58,6 +58,9 @@ Routers report limited streams, refusals and prompt tokens per set of geographie
 Each set becomes two requirements, like the floor's: the demand with its on-demand headroom, which any capacity type meets, and with its full headroom, which only spot does.
 The risk policy sizes that headroom with a second `HeadroomSizer` over only those regions, because three regions pool less risk than twelve.
 
+At first only measured demand counted. A key with one request in ten minutes would then have found no replica, and its demand would have been forgotten before one had loaded.
+So routers also report the limits of all granted keys, and each keeps two replicas.
+
 A worker's random subset of links has too few inside when much of its load is limited, so it adds five per replica of that load.
 
 ## Checking

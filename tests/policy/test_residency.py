@@ -26,7 +26,7 @@ def build_resident_scenario(**options):
 
 
 def count_west(policy):
-    return policy.count_final_replicas(lambda offering: offering.region.endswith("west"))[True]
+    return policy.count_final_replicas(lambda offering: offering.region.endswith("west")).get(True, 0)
 
 
 @pytest.mark.parametrize("name", POLICY_NAMES)
@@ -66,3 +66,18 @@ def test_new_leader_knows_the_shares_before_it_measures_them():
     policy.restore_state(previous.policy.export_state())
     launches = policy.plan(Snapshot(301, [], None, [], set(), 1000)).launches
     assert sum(item.count for item in launches if item.offering.region.endswith("west")) >= 0.7 * 60
+
+
+def test_limit_without_traffic_keeps_two_replicas_inside():
+    regions = {
+        name: replace(region, on_demand_price=60 if region.geography == "west" else 30)
+        for name, region in build_regions().items()
+    }
+    scenario = build_scenario(6, regions=regions, origins={"east": 1})
+
+    def add_limit(snapshot):
+        return replace(
+            snapshot, demand=snapshot.demand and replace(snapshot.demand, resident_shares={"west": 0.0})
+        )
+
+    assert [count_west(run_policy(scenario, "on-demand", alter)[1]) for alter in (None, add_limit)] == [0, 2]

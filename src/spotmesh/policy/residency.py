@@ -15,7 +15,9 @@ from spotmesh.policy.forecast import Forecast
 RISE_SMOOTHING_S = 10.0
 """A share falls with a time constant of one load time, because a retirement takes that long to undo."""
 MIN_UNITS = 0.01
-"""A limit with less demand is forgotten."""
+"""A limit that no key has any more is forgotten below this demand."""
+MIN_REPLICAS = 2
+"""Even without demand. A rare request must find a replica, also while another is being replaced."""
 
 
 class Headroom(NamedTuple):
@@ -46,7 +48,7 @@ class ResidentDemand:
             share = self.shares.get(name, latest_share)
             smoothing_s = RISE_SMOOTHING_S if latest_share > share else self._load_time_s
             self.shares[name] = share - math.expm1(-elapsed_s / smoothing_s) * (latest_share - share)
-            if not latest_share and self.shares[name] * total_units < MIN_UNITS:
+            if name not in shares and self.shares[name] * total_units < MIN_UNITS:
                 del self.shares[name]
 
     def build_requirements(
@@ -60,7 +62,7 @@ class ResidentDemand:
             share = min(
                 sum(self.shares[each] for each, own in regions_by_name.items() if own <= regions), 1.0
             )
-            if not regions or len(regions) == len(self._geographies) or not share:
+            if not regions or len(regions) == len(self._geographies):
                 continue
             units = share * forecast.replicas
             headroom = compute_headroom(
@@ -69,9 +71,9 @@ class ResidentDemand:
             reason = f"residency: demand of {units:.1f} replicas must stay in {name}"
             mean_units = held.get_mean_units(regions)
             required.append(
-                Requirement(regions, math.ceil((units + headroom.fallback) / mean_units), 0, reason)
+                Requirement(regions, max(math.ceil((units + headroom.fallback) / mean_units), 1), 0, reason)
             )
-            count = math.ceil((units + headroom.base) / mean_units)
+            count = max(math.ceil((units + headroom.base) / mean_units), MIN_REPLICAS)
             preferred.append(Requirement(regions, count, 0, f"{reason}, plus headroom of {headroom.base:g}"))
         return required, preferred
 

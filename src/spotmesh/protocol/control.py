@@ -128,6 +128,8 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     resident_refusal_counts: dict[str, int] = {}
     resident_prompt_token_counts: dict[str, int] = {}
     """Likewise, the parts of refused_count that found no replica, and of prompt_token_count."""
+    residency_limits: list[str] = []
+    """Those of all granted keys, with or without traffic."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):

@@ -29,3 +29,15 @@ def test_share(stream_count, refusal_count, token_count, expected_share):
         estimator.record_report(report, second)
         estimator.update(second)
     assert estimator.demand.resident_shares == {"europe": pytest.approx(expected_share)}
+
+
+@pytest.mark.parametrize("attempt_count", [0, 100])
+def test_limit_without_traffic_is_reported(attempt_count):
+    estimator = DemandEstimator(build_config(1))
+    report = DemandReport(
+        "a", "r0", 1.0, 800, attempt_count, attempt_count, 0, 0, [], [], residency_limits=["uk"]
+    )
+    for second in range(130):
+        estimator.record_report(report, second)
+        estimator.update(second)
+    assert estimator.demand.resident_shares == {"uk": 0.0}

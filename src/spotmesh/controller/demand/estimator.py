@@ -342,7 +342,9 @@ class DemandEstimator:
     def _compute_demand(self, totals: _Totals) -> Demand:
         unique_rate = totals.get_unique_rate()
         if not totals.attempts:
-            return Demand(totals.open_streams, 0.0, {})
+            return Demand(
+                totals.open_streams, 0.0, {}, resident_shares=dict.fromkeys(totals.resident.limits, 0.0)
+            )
         stream_count = self._streams.estimate_stream_count(totals.get_traffic_sample())
         cached_shares = self._cached_share.get_shares()
         demand = Demand(

@@ -26,8 +26,10 @@ class _Amounts:
 class ResidentTotals:
     def __init__(self) -> None:
         self._streams, self._refusals, self._prompt_tokens = _Amounts(), _Amounts(), _Amounts()
+        self.limits: set[str] = set()
 
     def add_report(self, report: DemandReport, weight: float) -> None:
+        self.limits.update(report.residency_limits)
         stream_weight = weight * report.interval_s
         self._streams.add_counts(report.open_stream_count, report.resident_stream_counts, stream_weight)
         self._refusals.add_counts(report.refused_count, report.resident_refusal_counts, weight)
@@ -39,7 +41,7 @@ class ResidentTotals:
         prefill_units = (
             demand.prompt_tokens_per_s * (1 - demand.cached_token_share) / replica.prefill_tokens_per_s
         )
-        shares = {}
+        shares = dict.fromkeys(self.limits, 0.0)
         for name in self._streams.parts.keys() | self._refusals.parts.keys():
             stream_share = served_share * self._streams.get_share(name)
             stream_share += (1 - served_share) * self._refusals.get_share(name)

@@ -42,6 +42,10 @@ class KeyGrants:
         """Return what a new worker needs."""
         return map(self._build_message, _split_into_batches(self._keys))
 
+    def list_residency_limits(self) -> list[str]:
+        """Return each key's comma-separated geographies, without repeats."""
+        return [",".join(geographies) for geographies in +self._geography_counts if geographies]
+
     def find_geography_error(self, config: ServiceConfig) -> str | None:
         try:
             check_geographies([ApiKey(geographies=each) for each in +self._geography_counts], config)

@@ -349,7 +349,7 @@ class Api:
         if error.status == 405:
             headers += b"Allow: %b\r\n" % b", ".join(routes.get_allowed_methods(request.path))
         is_cut_off = error is errors.LEDGER_UNAVAILABLE and self._dispatcher.is_isolated_from_ledger
-        if error is errors.NO_REPLICAS or is_cut_off:
+        if error.code == errors.NO_REPLICAS.code or is_cut_off:
             # A TCP proxy reads no /readyz, and can give the retry to another router only on a new connection.
             connection.request_reconnect()
         is_retryable = error is not errors.ROUTER_OVERLOADED or self._admission.should_allow_retries()

@@ -238,6 +238,7 @@ class Supervisor:
                 report,
                 certificate_error=self._certificate_expiry.get_error(),
                 warnings=self._list_warnings(),
+                residency_limits=self._key_grants.list_residency_limits(),
                 controller_silences_s=self._controller_links.measure_silences_s(),
             )
             self._traffic.add_report(report, time.monotonic())
