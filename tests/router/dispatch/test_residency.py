@@ -68,6 +68,7 @@ async def test_link_withholds_prompts_if_every_choice_ignores_the_limit(tmp_path
         )
         for message_key_id in (api_key_id, 0):
             link.send(Warm("chat", b"secret", Workload(1, "warm"), message_key_id))
+        link.deferred_messages = ["a deferred secret"]
         link.send_together([{"a future message": "secret"}])
         with pytest.raises(openai.RateLimitError):
             await plane.open_stream("secret")

@@ -129,8 +129,10 @@ class ReplicaLink(Link[AgentFrame]):
             super().send(message)
 
     def send_together(self, messages: Iterable[object]) -> None:
-        is_limited = self._owner.residency.geographies_by_key_id
-        super().send_together(filter(self._check_residency, messages) if is_limited else messages)
+        if self._owner.residency.geographies_by_key_id:
+            messages = filter(self._check_residency, [*self.deferred_messages, *messages])
+            self.deferred_messages = ()
+        super().send_together(messages)
 
     def _check_residency(self, message: object) -> bool:
         """Every prompt leaves the router here. One that its key forbids on this link is rejected locally."""
