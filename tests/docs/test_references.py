@@ -50,3 +50,18 @@ def test_code_map_lists_every_package():
     directories = [path.parent for pattern in patterns for path in PACKAGE_ROOT.glob(pattern)]
     packages = {str(directory.relative_to(PACKAGE_ROOT)) for directory in directories} - set(ROLES)
     assert set(re.findall(r"^\| `([\w/]+)` \|", code_map, flags=re.MULTILINE)) == packages
+
+
+def test_index_links_to_every_page():
+    index = ROOT / "docs" / "README.md"
+    linked_paths = {index.parent / target for target in re.findall(r"\]\(([^)#]+)", index.read_text())}
+    assert set(index.parent.rglob("*.md")) - linked_paths == {index}
+
+
+def test_each_table_row_has_as_many_cells_as_its_header():
+    uneven_rows = []
+    for document in DOCUMENTS:
+        for table in re.findall(r"(?:^\|.*\n)+", read_prose(document), flags=re.MULTILINE):
+            header, *rows = table.replace("\\|", "").splitlines()
+            uneven_rows += [f"{document.name}: {row}" for row in rows if row.count("|") != header.count("|")]
+    assert uneven_rows == []
