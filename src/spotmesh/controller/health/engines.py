@@ -116,7 +116,7 @@ class EngineMonitor:
         for health, agent in suspects:
             is_below_peers = timeout_s == LOSS_TIMEOUT_S and 1 - agent.hung_share < min_working_share
             started_at = self._track_outage(health, agent, 0 if is_below_peers else timeout_s, now)
-            if self._hangs.is_flapping(health.record.slot_id) and not is_shared:
+            if health.record.slot_id in self._hangs.flapping_times and not is_shared:
                 self._assess_flapping(health)
             if started_at is not None:
                 is_probed = max(item.record.created_at for item, _ in ready) > started_at

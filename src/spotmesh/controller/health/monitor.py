@@ -56,7 +56,7 @@ class HealthMonitor:
             {item.record.slot_id: item for item in slots},
             self._unavailable_ids,
             set(self._silence.silent_regions),
-            set(self._outages.flapping_regions),
+            self._outages.flapping_times.keys() & self._observer.config.regions,
         )
 
     def _assess_links(self, health: Health, has_stable_zone: bool, now: float) -> None:

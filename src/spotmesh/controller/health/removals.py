@@ -3,6 +3,7 @@
 A replica that may serve goes only through the retirement gate. Removals for poor health share one budget.
 """
 
+import math
 from collections.abc import Mapping, Set
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ from spotmesh.controller.health.retirement_gate import RetirementGate
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.policy.base import Plan, Retire, Snapshot
 from spotmesh.protocol.slots import SlotRecord
+from spotmesh.runtime.token_bucket import TokenBucket
 
 BUDGET_PERIOD_S = 60.0
 
@@ -35,8 +37,7 @@ class RemovalSelector:
         """The slow replicas that the policy is to replace. Each has been charged to the budget."""
         self._observer = observer
         self._size_before_removal = 0
-        self._budget = 0.0
-        self._refilled_at = observer.get_time() - BUDGET_PERIOD_S
+        self._budget = TokenBucket(math.inf, math.inf)
 
     def select_removals(
         self,
@@ -49,15 +50,14 @@ class RemovalSelector:
         launch_revision: str,
     ) -> list[Retire]:
         """Call it in every planning pass."""
-        limit = get_disruption_limit(len(assessment.slots))
-        refill = limit * (snapshot.now - self._refilled_at) / BUDGET_PERIOD_S
-        self._budget, self._refilled_at = min(self._budget + refill, limit), snapshot.now
+        now, limit = snapshot.now, get_disruption_limit(len(assessment.slots))
+        self._budget.set_rate(limit / BUDGET_PERIOD_S, limit, now)
         unavailable = [item for item in assessment.slots.values() if not item.availability]
         if len(unavailable) < len(assessment.slots):
             shortage = shortage._replace(can_probe=False)
         if shortage.is_quota and len(assessment.slots) < self._size_before_removal:
             shortage = SlotShortage()
-        removals = self._select_unreplaced(unavailable, shortage, snapshot.is_paused)
+        removals = self._select_unreplaced(unavailable, shortage, snapshot.is_paused, now)
         if not unavailable or (removals and shortage.is_quota):
             self._size_before_removal = len(assessment.slots) if removals else 0
         requests, charged_ids = list(plan.retirements), set()
@@ -73,17 +73,17 @@ class RemovalSelector:
                 charged_ids.add(record.slot_id)
         requests = [item for item in requests if item.slot_id not in removals]
         for retirement in self.gate.select_retirements(requests, plan, snapshot, records, verified_ids):
-            if retirement.slot_id not in charged_ids or self._charge_budget():
+            if retirement.slot_id not in charged_ids or self._budget.take_token(now):
                 removals[retirement.slot_id] = retirement
         self.slow_ids = {
             slot_id
             for slot_id, health in assessment.slots.items()
-            if health.is_slow and (slot_id in self.slow_ids or self._charge_budget())
+            if health.is_slow and (slot_id in self.slow_ids or self._budget.take_token(now))
         }
         return list(removals.values())
 
     def _select_unreplaced(
-        self, unavailable: list[Health], shortage: SlotShortage, is_paused: bool
+        self, unavailable: list[Health], shortage: SlotShortage, is_paused: bool, now: float
     ) -> dict[str, Retire]:
         """Select those that go without a successor, the most hopeless first."""
         removals: dict[str, Retire] = {}
@@ -98,17 +98,12 @@ class RemovalSelector:
             elif Removal.FOR_SLOT in health.removal and is_slot_needed:
                 reason += ", and its successor needs the slot"
                 is_exempt = health.is_disconnected and len(removals) < shortage.floor_count
-                is_selected = is_exempt or self._charge_budget()
+                is_selected = is_exempt or self._budget.take_token(now)
             elif Removal.AS_PROBE in health.removal and is_slot_needed and shortage.can_probe:
                 reason += ", like the whole fleet; its successor tests whether a new machine works"
-                is_selected = not removals and self._charge_budget()
+                is_selected = not removals and self._budget.take_token(now)
             else:
-                is_selected = Removal.EXPIRED in health.removal and self._charge_budget()
+                is_selected = Removal.EXPIRED in health.removal and self._budget.take_token(now)
             if is_selected:
                 removals[slot_id] = Retire(slot_id, reason)
         return removals
-
-    def _charge_budget(self) -> bool:
-        is_affordable = self._budget >= 1
-        self._budget -= is_affordable
-        return is_affordable

@@ -1,17 +1,16 @@
 """The check that a removal passes if it relies on other replicas taking over. No I/O.
 
-A policy counts every replica that may be serving, so that a short silence buys no machine. That is too weak a
-reason to give one up. Here a replica counts only if it is verified: its agent reports, it is proven, and the
-routers know it. A rejected retirement is not remembered, and the policy asks again in a later pass.
+A policy counts every replica that may be serving, which is too weak a reason to give one up. Here the demand
+and the floor must be met by replicas that serve no later than the removed one: for a ready replica, by
+verified ones. The policy repeats a rejected retirement in a later pass.
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
-from typing import NamedTuple
 
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.observation.routability import Routability
-from spotmesh.controller.state.lifecycle import ACTIVE_STATES
 from spotmesh.policy.base import Plan, Replica, Retire, Snapshot
 from spotmesh.policy.floor import (
     Requirement,
@@ -29,35 +28,28 @@ TRAFFIC_RETENTION_S = 30.0
 """The service counts as idle after this long without a request or a stream."""
 
 
-class _Fleet(NamedTuple):
-    expected: dict[str, Replica]
-    """The replicas that the policy counts, and that load or serve."""
-    verified: dict[str, Replica]
-    protected_ids: Set[str]
-    """An inherited fleet, while it has traffic that this process has not measured yet."""
-    needed_units: int
-    requirements: list[Requirement]
-    planned_shortfalls: list[Shortfall]
-    """The policy may accept a shortfall, as after a cordon, but not one that unverified replicas hide."""
-
-
 class RetirementGate:
     def __init__(self, observer: Observer) -> None:
-        config = observer.config
-        self.warnings: list[str] = []
-        self._observer = observer
         self._routability = Routability(observer)
-        topology = Topology(config)
-        self._units = dict(zip(topology.offerings, topology.units, strict=True))
-        self._floor = build_floor_requirements(config, topology)
-        self._floor[0] = self._floor[0]._replace(replica_count=config.min_ready_replicas)
-        self._region_indexes = {name: index for index, name in enumerate(config.regions)}
-        self._timescale_s = max(config.max_load_time_s, MIN_TIMESCALE_S)
-        self._traffic_at = -math.inf
-        self._inherited_ids: set[str] | None = None
-        """The slots at the start of the term. From _measured_at, those that served then."""
-        self._measured_at = math.inf
-        """When this term first had a measurement of the demand."""
+        self._observer = observer
+        self._topology = Topology(observer.config)
+        floor, *self._reserves = build_floor_requirements(observer.config, self._topology)
+        self._floor = floor._replace(replica_count=observer.config.min_ready_replicas)
+        self._inherited_count: int | None = None
+        self._traffic_at, self._measured_at = -math.inf, math.inf
+
+    def list_warnings(self, records: Iterable[SlotRecord], now: float) -> list[str]:
+        routability, warnings = self._routability, []
+        ready = [item for item in records if item.state == "ready" and self._is_alive(item, now)]
+        if regions := Counter(
+            item.offering.region for item in ready if routability.is_unreachable(item, now)
+        ):
+            warnings.append(
+                f"no router reaches {regions.total()} ready replicas in {', '.join(sorted(regions))}"
+            )
+        return (
+            [*warnings, f"no replica is retired while {routability.error}"] if routability.error else warnings
+        )
 
     def select_retirements(
         self,
@@ -65,143 +57,101 @@ class RetirementGate:
         plan: Plan,
         snapshot: Snapshot,
         records: Mapping[str, SlotRecord],
-        verified_slot_ids: Set[str],
+        verified_ids: Set[str],
     ) -> list[Retire]:
         """Return those of `retirements` that are safe together. Call it in every planning pass."""
-        now, routability = snapshot.now, self._routability
+        now, routability, selected = snapshot.now, self._routability, []
         routability.update_routers(now)
-        serving = {key: record for key, record in records.items() if self._is_serving(record, now)}
-        unreachable_ids = {key for key, record in serving.items() if routability.is_unreachable(record, now)}
-        self.warnings = []
-        if regions := sorted({records[slot_id].offering.region for slot_id in unreachable_ids}):
-            self.warnings.append(
-                f"no router reaches {len(unreachable_ids)} ready replicas in {', '.join(regions)}"
-            )
-        if routability.error:
-            self.warnings.append(f"no replica is retired while {routability.error}")
+        floor = self._floor._replace(replica_count=self._update_min_count(snapshot))
         if not retirements or snapshot.is_paused:
             return []
-        fleet, selected = self._build_fleet(retirements, plan, snapshot, records, verified_slot_ids), []
+        durable = [item for item in snapshot.replicas if item.notice_deadline is None]
+        counted = {item.slot_id: item for item in durable if self._is_alive(records.get(item.slot_id), now)}
+        verified_ids = {key for key in verified_ids if routability.is_routable(records[key], now)}
+        units, retired_ids = self._get_needed_units(plan, durable), {item.slot_id for item in retirements}
+        goals = [floor._replace(replica_count=plan.target_replicas), *self._reserves]
+        # The policy may accept a shortfall, as after a cordon, but not one that unverified replicas hide.
+        planned = [item for item in durable if item.state == "ready" and item.slot_id not in retired_ids]
+        planned_shortfalls = [Shortfall(), *get_shortfalls(goals, self._count_by_region(planned))]
         for slot_id, retirement in {item.slot_id: item for item in retirements}.items():
-            record, is_protected = records[slot_id], slot_id in fleet.protected_ids
+            record, others = records[slot_id], [item for key, item in counted.items() if key != slot_id]
             if record.state == "loading":
                 is_safe = record.notice_deadline is not None or retirement.frees_slot
-                is_safe = is_safe or (not is_protected and self._can_cancel_load(record, fleet))
-            elif slot_id not in serving or not routability.are_routers_current(now):
-                # An agent that does not report cannot be drained, and may be serving.
-                is_safe = False
-            elif slot_id in unreachable_ids:
-                is_safe = not is_protected and (slot_id in fleet.expected or self._is_demand_met(fleet))
+                is_safe = is_safe or self._can_cancel_load(record, others, units, floor)
+            elif self._is_alive(record, now) and routability.are_routers_current(now):
+                others = [item for item in others if item.slot_id in verified_ids]
+                counts, region = self._count_by_region([record, *others]), self._get_region_index(record)
+                shortfalls = planned_shortfalls if slot_id in counted else None
+                if retirement.frees_slot:
+                    is_safe = counts[region] > 1 and floor.get_shortfall(counts).region_count > 0
+                elif retirement.may_leave_shortage:
+                    is_safe = can_remove_replica([self._floor], counts, region)
+                else:
+                    is_safe = self._sum_units(others) >= units
+                    is_safe = is_safe and can_remove_replica([floor, *goals], counts, region, shortfalls)
             else:
-                is_safe = self._can_drain(record, retirement, fleet)
+                is_safe = False  # An agent that does not report cannot be drained, and may be serving.
             if is_safe:
                 selected.append(retirement)
-                fleet.expected.pop(slot_id, None)
-                fleet.verified.pop(slot_id, None)
+                counted.pop(slot_id, None)
         return selected
 
-    def _build_fleet(
-        self,
-        retirements: Sequence[Retire],
-        plan: Plan,
-        snapshot: Snapshot,
-        records: Mapping[str, SlotRecord],
-        verified_slot_ids: Set[str],
-    ) -> _Fleet:
-        now, floor = snapshot.now, self._floor[0]
-        durable = [item for item in snapshot.replicas if item.notice_deadline is None]
-        expected = {
-            item.slot_id: item
-            for item in durable
-            if (record := records.get(item.slot_id))
-            and (record.state == "loading" or self._is_serving(record, now))
-        }
-        verified = {
-            slot_id: item
-            for slot_id, item in expected.items()
-            if slot_id in verified_slot_ids and self._routability.is_routable(records[slot_id], now)
-        }
+    def _can_cancel_load(
+        self, record: SlotRecord, others: list[Replica], units: int, floor: Requirement
+    ) -> bool:
+        """The floor may not wait for a replica that started later, and the demand only MAX_CANCEL_DELAY_S."""
+        for_floor, for_demand = (
+            [
+                item
+                for item in others
+                if item.state == "ready" or item.created_at <= record.created_at + delay_s
+            ]
+            for delay_s in (0, MAX_CANCEL_DELAY_S)
+        )
+        counts, region = self._count_by_region([record, *for_floor]), self._get_region_index(record)
+        return self._sum_units(for_demand) >= units and can_remove_replica([floor], counts, region)
+
+    def _get_needed_units(self, plan: Plan, durable: list[Replica]) -> int:
         units = min(math.ceil(plan.needed_replicas), math.floor(plan.target_replicas * plan.mean_units))
         if any(item.needs_replacement for item in durable):
             # A successor needs a slot, even if the demand could use them all.
             max_units = self._observer.config.max_replicas * plan.mean_units
-            units = min(units, math.floor(max_units - max(self._units.values())))
-        is_demand_unknown = snapshot.demand is None and now - self._traffic_at < TRAFFIC_RETENTION_S
-        protected_ids = (self._inherited_ids or set()) if is_demand_unknown else set()
-        min_count = max(floor.replica_count, len(protected_ids) or self._get_inherited_minimum(now))
-        goals = [floor._replace(replica_count=plan.target_replicas), *self._floor[1:]]
-        retired_ids = {item.slot_id for item in retirements}
-        planned_counts = self._count_by_region(
-            item for item in durable if item.state == "ready" and item.slot_id not in retired_ids
-        )
-        requirements = [floor._replace(replica_count=min_count), *goals]
-        shortfalls = [Shortfall(), *get_shortfalls(goals, planned_counts)]
-        return _Fleet(expected, verified, protected_ids, units, requirements, shortfalls)
+            return min(units, math.floor(max_units - self._topology.max_units))
+        return units
 
-    def _is_demand_met(self, fleet: _Fleet) -> bool:
-        has_floor = len(fleet.verified) >= self._floor[0].replica_count
-        return has_floor and self._sum_units(fleet.verified.values()) >= fleet.needed_units
-
-    def _can_drain(self, record: SlotRecord, retirement: Retire, fleet: _Fleet) -> bool:
-        others = [item for slot_id, item in fleet.verified.items() if slot_id != record.slot_id]
-        counts, region = self._count_by_region(others), self._region_indexes[record.offering.region]
-        counts[region] += 1
-        if retirement.frees_slot:
-            return counts[region] > 1 and self._floor[0].get_shortfall(counts).region_count > 0
-        if retirement.may_leave_shortage:
-            return can_remove_replica(self._floor, counts, region)
-        # The policy has accepted no shortfall for a replica that it does not count.
-        shortfalls = fleet.planned_shortfalls if record.slot_id in fleet.expected else None
-        is_demand_met = self._sum_units(others) >= fleet.needed_units
-        return is_demand_met and can_remove_replica(fleet.requirements, counts, region, shortfalls)
-
-    def track_demand(self, snapshot: Snapshot, records: Mapping[str, SlotRecord]) -> None:
-        """Call it in every planning pass, before the launches of that pass."""
-        observer, now = self._observer, snapshot.now
-        if self._inherited_ids is None:
-            self._inherited_ids = {key for key, record in records.items() if record.state in ACTIVE_STATES}
+    def _update_min_count(self, snapshot: Snapshot) -> int:
+        """Bound the decline of an inherited fleet, because the forecast that sized it may have been lost."""
+        observer, now, agents = self._observer, snapshot.now, self._observer.registry.agents.values()
+        if self._inherited_count is None:
+            self._inherited_count = len(snapshot.replicas)
         if snapshot.demand is None:
             # Replicas also count flex streams, which are no demand, so the routers' counts come first.
-            estimator, agents = observer.estimator, observer.registry.agents.values()
-            stream_counts = [item.open_stream_count for item in observer.routers.list_latest_reports(now)]
-            stream_counts = stream_counts or [
-                agent.report.stream_count for agent in agents if agent.is_reporting(now)
-            ]
-            if estimator.requests_per_s or estimator.has_unreported_requests or any(stream_counts):
+            counts = [item.open_stream_count for item in observer.routers.list_latest_reports(now)]
+            counts = counts or [agent.report.stream_count for agent in agents if agent.is_reporting(now)]
+            if observer.estimator.requests_per_s or observer.estimator.has_unreported_requests or any(counts):
                 self._traffic_at = now
         elif now < self._measured_at:
             self._measured_at = now
-            self._inherited_ids &= {key for key, record in records.items() if self._is_serving(record, now)}
+            self._inherited_count = min(self._inherited_count, sum(agent.is_ready(now) for agent in agents))
+        elapsed_share = (now - self._measured_at) / max(observer.config.max_load_time_s, MIN_TIMESCALE_S)
+        share = 1 - MAX_DECLINE_PER_TIMESCALE * elapsed_share if 0 <= elapsed_share < 1 else 0.0
+        if snapshot.demand is None and now - self._traffic_at < TRAFFIC_RETENTION_S:
+            share = 1.0
+        return max(self._floor.replica_count, round(share * self._inherited_count))
 
-    def _get_inherited_minimum(self, now: float) -> int:
-        """Bound the decline of an inherited fleet, because the forecast that sized it may have been lost."""
-        elapsed_share = (now - self._measured_at) / self._timescale_s
-        if not self._inherited_ids or not 0 <= elapsed_share < 1:
-            return 0
-        return round(len(self._inherited_ids) * (1 - MAX_DECLINE_PER_TIMESCALE * elapsed_share))
-
-    def _can_cancel_load(self, record: SlotRecord, fleet: _Fleet) -> bool:
-        """Return False if the floor or the demand would then wait for a replica that started later."""
-        delays = [
-            (item, item.created_at - record.created_at if item.state == "loading" else 0.0)
-            for item in fleet.expected.values()
-            if item.slot_id != record.slot_id
-        ]
-        region = self._region_indexes[record.offering.region]
-        counts = self._count_by_region(item for item, delay_s in delays if delay_s <= 0)
-        counts[region] += 1
-        timely_units = self._sum_units(item for item, delay_s in delays if delay_s <= MAX_CANCEL_DELAY_S)
-        return timely_units >= fleet.needed_units and can_remove_replica(self._floor[:1], counts, region)
-
-    def _is_serving(self, record: SlotRecord, now: float) -> bool:
+    def _is_alive(self, record: SlotRecord | None, now: float) -> bool:
+        """Whether it loads or serves."""
+        if record is None or record.state != "ready":
+            return record is not None and record.state == "loading"
         agent = self._observer.registry.get_agent(record)
-        return record.state == "ready" and agent is not None and agent.is_ready(now)
+        return agent is not None and agent.is_ready(now)
+
+    def _get_region_index(self, record: SlotRecord) -> int:
+        return self._topology.region_names.index(record.offering.region)
 
     def _sum_units(self, replicas: Iterable[Replica]) -> float:
-        return sum(self._units[replica.offering] for replica in replicas)
+        return sum(self._topology.units[self._topology.pool_by_offering[item.offering]] for item in replicas)
 
-    def _count_by_region(self, replicas: Iterable[Replica]) -> list[int]:
-        counts = [0] * len(self._region_indexes)
-        for replica in replicas:
-            counts[self._region_indexes[replica.offering.region]] += 1
-        return counts
+    def _count_by_region(self, replicas: Iterable[Replica | SlotRecord]) -> list[int]:
+        counts = Counter(item.offering.region for item in replicas)
+        return [counts[name] for name in self._topology.region_names]

@@ -5,10 +5,8 @@ from collections.abc import Sequence, Set
 from spotmesh.controller.health.boot_failures import has_never_loaded
 from spotmesh.controller.health.model import MAX_DOWNTIME_S, SHARED_FAULT_TIMEOUT_S, Health, Removal
 from spotmesh.controller.observation.agents import LOSS_TIMEOUT_S, REPORT_TIMEOUT_S
-from spotmesh.controller.observation.markets import MAX_LISTING_DELAY_S
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.observation.outages import RETENTION_S, OutageHistory
-from spotmesh.protocol.slots import SlotRecord
 
 REDIAL_TIMEOUT_S = 1.75
 """A live agent whose link closed dials again within 1.5 s."""
@@ -20,8 +18,6 @@ MIN_REPORTING_SHARE = 0.25
 ISOLATED_SILENCE_TIMEOUT_S = 3600.0
 """Applies when no agent of the region reports, so that this controller may be the one that is cut off."""
 LISTING_REQUEST_DURATION_S = 90.0
-MIN_UNLISTED_AGE_S = 300.0
-"""A listing that omits an older machine is not merely lagging."""
 
 
 class SilenceDetector:
@@ -34,7 +30,6 @@ class SilenceDetector:
         self._reachable_since: dict[str, float] = {}
         """Both by region: since when one of its agents has reported, and since when its API has answered."""
         self._lost_at: dict[str, float] = {}
-        self._unlisted_since: dict[str, float] = {}
 
     def assess_slots(
         self, slots: Sequence[Health], reachable_regions: Set[str], timeout_s: float, now: float
@@ -46,14 +41,12 @@ class SilenceDetector:
         self._lost_at = {key: at for key, at in self._lost_at.items() if now - at < UNSTABLE_LINK_RETENTION_S}
         self._outages.remove_expired(now)
         silent = [item for item in slots if not item.is_reporting]
-        self._find_unlisted_machines(silent, now)
         if silent:
             self._assess_silent_slots(silent, len(slots) - len(silent), timeout_s, now)
+        flapping_times = self._outages.flapping_times
         for health in slots:
             record, region = health.record, health.record.offering.region
-            if self._outages.is_flapping(record.slot_id) or (
-                record.created_at <= self._outages.flapping_regions.get(region, -1.0)
-            ):
+            if record.slot_id in flapping_times or record.created_at <= flapping_times.get(region, -1.0):
                 # A replica in a router's region may be all that serves its clients during an outage.
                 has_router = any(item.region == region for item in self._observer.config.routers.values())
                 is_kept = has_router or self._outages.get_total_duration(record.slot_id) < MAX_DOWNTIME_S
@@ -102,8 +95,8 @@ class SilenceDetector:
             )
             if is_lost and is_outage and agent is not None and not is_cut_off:
                 self._outages.record_outage(record.slot_id, agent.reported_at, silence_s, now)
-                if self._outages.is_flapping(record.slot_id) and region not in self._reporting_since:
-                    self._outages.flapping_regions[region] = now
+                if record.slot_id in self._outages.flapping_times and region not in self._reporting_since:
+                    self._outages.flapping_times[region] = now
             elif record.slot_id in self._lost_at:
                 is_lost, self._lost_at[record.slot_id] = silence_s >= UNSTABLE_LINK_TIMEOUT_S, now
             if (is_lost and not is_cut_off) or not health.was_available:
@@ -130,33 +123,9 @@ class SilenceDetector:
         observed_s = now - self._reporting_since.get(region, self._reachable_since.get(region, now))
         if record.state == "ready" and min(silence_s, observed_s) > timeout_s:
             health.mark_unavailable("its agent stopped reporting", Removal.EXPIRED)
-
-    def _find_unlisted_machines(self, silent: list[Health], now: float) -> None:
-        """A silent machine is gone after its notice, or once listings omit it for MAX_LISTING_DELAY_S."""
-        observer, unlisted_since, self._unlisted_since = self._observer, self._unlisted_since, {}
-        listed_ids: dict[str, set[str | None]] = {}
-        for health in silent:
-            record, region = health.record, health.record.offering.region
-            if _has_notice_expired(record, now) and observer.has_agent_reports():
-                health.mark_unavailable("its preemption notice expired", Removal.GONE)
-            listing = observer.markets[region].listing if region in self._reachable_since else None
-            if listing is None or not listing.is_complete or now - record.created_at < MIN_UNLISTED_AGE_S:
-                continue
-            if region not in listed_ids:
-                listed_ids[region] = {machine.identity.machine_id for machine in listing.machines}
-            if record.machine_id not in listed_ids[region]:
-                since = self._unlisted_since[record.slot_id] = unlisted_since.get(
-                    record.slot_id, listing.requested_at
-                )
-                silence_s = get_silence_s(health, observer.get_observation_start(), now)
-                if min(listing.requested_at - since, silence_s) >= MAX_LISTING_DELAY_S:
-                    health.mark_unavailable(
-                        "its agent is silent, and the market no longer lists it", Removal.GONE
-                    )
-
-
-def _has_notice_expired(record: SlotRecord, now: float) -> bool:
-    return record.notice_deadline is not None and now >= record.notice_deadline
+        deadline = record.notice_deadline
+        if deadline is not None and now >= deadline and self._observer.has_agent_reports():
+            health.mark_unavailable("its preemption notice expired", Removal.GONE)
 
 
 def get_silence_s(health: Health, observed_since: float, now: float) -> float:

@@ -59,7 +59,7 @@ class Reconciler:
         return [
             *self._boot_failures.list_warnings(self._observer.revision, self._launches.launch_revision),
             *self._launcher.list_warnings(self._observer.get_time()),
-            *self._removals.gate.warnings,
+            *self._removals.gate.list_warnings(self._table.records.values(), self._observer.get_time()),
             *self._list_budget_warnings(),
             *list(self._terminator.errors.values())[:1],
         ]
@@ -117,7 +117,6 @@ class Reconciler:
         )
         snapshot, restrictions = self.snapshots.build_snapshot(inputs, self._events)
         self._events.clear()
-        removals.gate.track_demand(snapshot, records)
         self.plan = plan = self._policy.plan(snapshot)
         self._launches.start_launches(
             plan, snapshot, restrictions, reachable_regions - assessment.silent_regions

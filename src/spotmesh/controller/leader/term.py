@@ -81,7 +81,7 @@ class Term:
         decisions = DecisionLog(observer.get_time, summary.decisions, self._counters.decisions)
         decisions.record("lead", f"{controller_name} leads, with {len(table.records)} slot records")
         self._outages.restore_flapping_times(
-            summary.flapping_slot_times, summary.flapping_region_times, observer.get_time()
+            summary.flapping_slot_times | summary.flapping_region_times, observer.get_time()
         )
         async with asyncio.TaskGroup() as tasks:
             events: list[MarketEvent] = []
@@ -175,7 +175,7 @@ class Term:
         boot_failures: BootFailures,
         decisions: DecisionLog,
     ) -> LeaderSummary:
-        plan = reconciler.plan
+        plan, times, regions = reconciler.plan, self._outages.flapping_times, self._observer.config.regions
         is_initial_fleet_ready = previous.is_initial_fleet_ready
         if plan is not None and not is_initial_fleet_ready:
             ready_count = sum(record.state == "ready" for record in self._table.records.values())
@@ -193,8 +193,8 @@ class Term:
             failure_streaks=boot_failures.export_streaks(),
             fallback_revision=boot_failures.fallback_revision,
             warnings=tuple(reconciler.list_warnings()),
-            flapping_slot_times=self._outages.export_flapping_times(),
-            flapping_region_times=dict(self._outages.flapping_regions),
+            flapping_slot_times={key: at for key, at in times.items() if key not in regions},
+            flapping_region_times={key: at for key, at in times.items() if key in regions},
         )
 
     async def _store_state_periodically(self) -> None:
