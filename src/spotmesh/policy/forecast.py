@@ -140,9 +140,8 @@ class DemandForecaster:
         previous_replicas = state.replicas
         if workload.replicas:
             state.loss_factor = workload.loss_factor
-        if state.loss_factor > 1 or workload.replicas >= REPRESENTATIVE_SHARE * self._get_initial_minimum(
-            now
-        ):
+        is_representative = workload.replicas >= REPRESENTATIVE_SHARE * self._get_initial_minimum(now)
+        if is_representative or state.loss_factor > 1:
             self.prior_headroom = 0
         if workload.work_ratio != 1:
             self._rescale_history(now, workload)
@@ -250,9 +249,10 @@ class DemandForecaster:
                 break
             fits.append(fit)
         projection_error = min(noise * fits[-1].error_factor, self._trend_deviation * latest)
-        # A line through a step overshoots in either direction, so the level stays among the latest buckets.
-        recent = demands[-MIN_BUCKETS_PER_FIT:]
-        level = min(max(fits[-1].level, latest - 4 * noise, float(recent.min())), float(recent.max()))
+        # A line through a step overshoots in either direction, so the level stays among the recent buckets.
+        # The minimum of only a few would often exceed the true level, and add replicas on average.
+        min_level = max(latest - 4 * noise, float(demands[-BUCKETS_PER_TIMESCALE:].min()))
+        level = min(max(fits[-1].level, min_level), float(demands[-MIN_BUCKETS_PER_FIT:].max()))
         # The posterior mean of the growth: a few noisy buckets cannot buy many replicas.
         prior_variance = (GROWTH_PRIOR_FACTOR * self._trend_deviation * latest) ** 2
         weight = prior_variance / (prior_variance + (noise * fits[-1].error_factor) ** 2 + 1e-12)
