@@ -19,7 +19,10 @@ from spotmesh.policy.topology import Topology
 from spotmesh.policy.workload import AFFINITY_RESERVE_PER_COLD_LOAD
 
 MODEL_PESSIMISM = 1.25
-"""Predicted over actual unserved demand, on average over traces (journal/decisions/risk-policy.md)."""
+"""Predicted over actual unserved demand, on average over traces (journal/decisions/risk-policy.md).
+
+It centers a week on the target, so half of the weeks exceed that. A fleet of several machine types learns
+each pool from fewer replicas, and keeps this as a margin (journal/decisions/buying-capacity.md)."""
 MAX_HEADROOM_SHARE = 0.7
 """With very few zones no amount of spot reaches the target, so headroom stops at this share of demand."""
 SHORTFALL_MEMORY_S = 86400.0
@@ -125,7 +128,8 @@ class HeadroomSizer:
         """Hold the probability of a shortfall constant: the cheapest way to meet a long-run target."""
         needed = forecast.replicas
         probabilities = shortfalls[:-1] - shortfalls[1:]
-        budget_share = MODEL_PESSIMISM * (1 - self._config.policy.availability_target)
+        pessimism = 1.0 if self._config.machine_types else MODEL_PESSIMISM
+        budget_share = pessimism * (1 - self._config.policy.availability_target)
 
         index = max(find_headroom(shortfalls, budget_share * needed) - 1, 0)
         mean_shortfall = shortfalls[index] / probabilities[index] if probabilities[index] > 0 else 1.0
