@@ -1,28 +1,38 @@
 """Keeps the fleet within max_hourly_cost. The floor is exempt, with its reserve for the loss of a cloud."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 
 from msgspec.structs import replace
 
 from spotmesh.config.service import FleetConfig
-from spotmesh.policy.base import Overflow
+from spotmesh.policy.base import Launch, Overflow, Replica
 from spotmesh.policy.billing import compute_on_demand_cost
 from spotmesh.policy.draft import FleetDraft
 from spotmesh.policy.floor import Requirement, can_remove_replica
 from spotmesh.policy.topology import Topology
-from spotmesh.protocol.slots import Offering
 
 OVERFLOW_STEP_COUNT = 20
 """The overflow's limit changes in this many steps, because each change is stored and resizes the headroom."""
 
 
-def compute_spare_budget(config: FleetConfig, topology: Topology, offerings: Iterable[Offering]) -> float:
-    """Return Plan.spare_budget beside a machine per item of `offerings`. Machines cost less, so go first."""
+def compute_spare_budget(
+    config: FleetConfig,
+    topology: Topology,
+    refusing_pools: Set[int],
+    replicas: Iterable[Replica],
+    launches: Iterable[Launch],
+) -> float:
+    """Return Plan.spare_budget. Machines cost less, so go first. Most probes are refused, so none counts."""
     if config.max_hourly_cost is None:
         return math.inf
     prices = dict(zip(topology.offerings, topology.prices, strict=True))
-    cost = config.reserved_hourly_cost + sum(prices[offering] for offering in offerings)
+    probed = {topology.offerings[pool] for pool in refusing_pools}
+    cost = config.reserved_hourly_cost
+    cost += sum(
+        prices[item.offering] for item in replicas if item.state != "launching" or item.offering not in probed
+    )
+    cost += sum(item.count * prices[item.offering] for item in launches if item.offering not in probed)
     unit_price = compute_on_demand_cost(replace(config, min_ready_replicas=0), 1, prices.__getitem__)
     return max(config.max_hourly_cost - cost, 0.0) / unit_price if unit_price else math.inf
 

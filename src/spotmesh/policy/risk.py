@@ -15,10 +15,11 @@ from spotmesh.policy.forecast import Forecast
 from spotmesh.policy.hazard import HazardModel
 from spotmesh.policy.locality import Locality
 from spotmesh.policy.loss_filter import LossFilter
-from spotmesh.policy.planner import FleetSize, Planner, PolicyState
+from spotmesh.policy.planner import FleetSize, Planner
 from spotmesh.policy.residency import Headroom
 from spotmesh.policy.resident_headroom import ResidentHeadroom
 from spotmesh.policy.sizing import HeadroomSizer
+from spotmesh.policy.state import PolicyState
 from spotmesh.policy.storm import StormDetector
 from spotmesh.protocol.slots import CapacityType, describe_pool
 
@@ -149,7 +150,7 @@ class RiskPolicy(Planner):
             self._locality.observe_shares(snapshot.now, snapshot.demand.geography_shares)
         self._price_factors = self._locality.get_price_factors(held.units_by_region)
         local_units = min(forecast.replicas + self._sizer.fallback_headroom, self._max_size)
-        self._requirements = self._floor + self._locality.build_requirements(local_units, held)
+        self._requirements.required = self._floor + self._locality.build_requirements(local_units, held)
 
     def _get_resident_headroom(
         self, draft: FleetDraft, regions: frozenset[int], forecast: Forecast
@@ -349,7 +350,9 @@ class RiskPolicy(Planner):
         prefers_ready = self._has_warm_caches and not is_moving
         may_cancel = prefers_ready or self._should_cancel_surplus_loads(draft, size.minimum)
         if may_cancel and not self._has_recent_launch(draft.now):
-            self._cancel_newest(draft, held.base_units - self._tolerated_size, topology.spot_pools, reason)
+            self._retirements.cancel_newest(
+                draft, held.base_units - self._tolerated_size, topology.spot_pools, reason
+            )
         min_ready_units = self._tolerated_size if prefers_ready else size.target
         surplus = min(held.base_units - self._tolerated_size, ready.base_units - min_ready_units)
         if self._should_keep_surplus("spot", surplus, draft.now):
@@ -361,7 +364,7 @@ class RiskPolicy(Planner):
         ]
         counts = {pool: ready.by_pool[pool] for pool in self._move_destinations}
         # A move would only buy back a much cheaper replica.
-        self._retire_worst(
+        self._retirements.retire_worst(
             draft, surplus, pools, lambda pool: self._get_cost(draft, pool, 0), reason, 1 + MIN_MOVE_SAVING
         )
         self._move_undone_at |= {pool: draft.now for pool in counts if ready.by_pool[pool] < counts[pool]}
@@ -374,12 +377,12 @@ class RiskPolicy(Planner):
             minimum += self._tolerated_size - size.target
         reason = "the fleet is large enough without this on-demand replica"
         max_age_s = MAX_CANCEL_AGE_SHARE * self._config.max_load_time_s
-        self._cancel_newest(
+        self._retirements.cancel_newest(
             draft, held.units - minimum, pools, reason, math.inf if ready.units >= minimum else max_age_s
         )
         surplus = min(ready.units, held.units) - minimum
         if not self._should_keep_surplus("on-demand", surplus, draft.now):
-            self._retire_worst(draft, surplus, pools, self._get_rank(draft), reason)
+            self._retirements.retire_worst(draft, surplus, pools, self._get_rank(draft), reason)
 
     def _should_keep_surplus(self, capacity_type: CapacityType, surplus: float, now: float) -> bool:
         """Keep ready replicas during a wave, unless they have been surplus for a whole load time."""

@@ -20,7 +20,7 @@ from spotmesh.policy.floor import (
     get_shortfalls,
 )
 from spotmesh.policy.forecast import MAX_DECLINE_PER_TIMESCALE, MIN_TIMESCALE_S
-from spotmesh.policy.planner import MAX_CANCEL_DELAY_S
+from spotmesh.policy.retirements import MAX_CANCEL_DELAY_S
 from spotmesh.policy.topology import Topology
 from spotmesh.protocol.slots import SlotRecord
 
