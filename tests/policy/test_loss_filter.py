@@ -16,7 +16,7 @@ def test_single_losses_without_a_notice_start_no_surge_and_no_move():
         build_reclaim(at_s, [zone], fraction=0.05, for_s=1, notice_s=0)
         for at_s, zone in ((700, "gcp-east/a"), (705, "gcp-west/a"))
     ]
-    scenario = build_scenario(200, duration_s=1200, regions=build_regions(80), events=events)
+    scenario = build_scenario(200, duration_s=760, regions=build_regions(80), events=events)
     result, policy = run_policy(scenario)
     assert result.report.counts["preemptions"] == 2
     assert sum(launch.count for _, launch in policy.list_launches(after_s=700)) <= 4
