@@ -149,3 +149,22 @@ def test_forecast_falls_at_once_when_caches_warm_up():
         for now in range(620)
     ]
     assert forecasts[-1] < 0.55 * forecasts[599]
+
+
+def test_forecast_falls_at_once_when_warm_caches_leave_the_streams_as_the_limit():
+    forecaster = DemandForecaster(CONFIG)
+    forecasts = [
+        forecaster.update_forecast(now, Demand(40_000, 500e6, {}, 0.5 if now < 60 else 0.9)).replicas
+        for now in range(80)
+    ]
+    assert forecasts[59] > 250
+    assert forecasts[-1] == pytest.approx(100, rel=0.02)
+
+
+def test_ramp_that_ends_just_above_initial_replicas_is_not_projected_far_beyond():
+    forecasts = compute_forecasts(lambda now: min(20 + now / 3, 103), 800, noise=0.002)
+    assert max(forecasts) < 108
+
+
+def test_ramp_that_passes_initial_replicas_is_projected():
+    assert compute_forecasts(lambda now: 20 + now / 3, 320)[-1] > 1.15 * (20 + 310 / 3)

@@ -44,7 +44,7 @@ PRIOR_CACHE_RESERVE_SHARE = 0.04
 """Of initial_replicas, in case the traffic depends on caches. A first fleet that is too large soon shrinks,
 but one that is too small stays so for a load time, with all its caches cold."""
 REPRESENTATIVE_SHARE = 0.9
-"""Traffic without cache hits ends that reserve once it has reached this share of initial_replicas."""
+"""Below this share of initial_replicas, the traffic is still arriving, and the rest may depend on caches."""
 
 
 class Forecast(NamedTuple):
@@ -161,7 +161,7 @@ class DemandForecaster:
         state, ratio = self.state, workload.work_ratio
         state.bucket_demands = [ratio * demand for demand in state.bucket_demands]
         self._samples = [(time, ratio * demand, rate) for time, demand, rate in self._samples]
-        if workload.is_prefill_bound and ratio < 1:
+        if ratio < 1:
             # Caches that warm up are no dip in the reports, so the forecast may fall at once.
             state.replicas = max(ratio * state.replicas, min(self._get_initial_minimum(now), state.replicas))
             state.recent_estimates = [(time, ratio * estimate) for time, estimate in state.recent_estimates]
@@ -213,6 +213,9 @@ class DemandForecaster:
         is_initial = (elapsed_s >= 0) & (elapsed_s < self._horizon_s)
         trend = self._fit_trend(now - times, demands, np.where(is_initial, self._initial_replicas, 0.0))
         state.deviation, growth_share = trend.deviation, min(trend.growth_share, MAX_GROWTH)
+        if is_initial[-1] and demands[0] < REPRESENTATIVE_SHARE * self._initial_replicas:
+            # A ramp towards initial_replicas probably ends near it, so only its excess is expected again.
+            growth_share = min(growth_share, max(trend.level / self._initial_replicas - 1, 0.0))
         if growth_share and len(state.bucket_rates) == len(times) and state.bucket_rates[-1]:
             at_latest_work = np.array(state.bucket_rates) * (demands[-1] / state.bucket_rates[-1])
             growth_share = min(growth_share, self._fit_trend(now - times, at_latest_work, 0.0).growth_share)

@@ -22,7 +22,6 @@ class ReplicaDemand(NamedTuple):
     replicas: float
     cold_replicas: float
     """What prefill needs until the caches of new conversations are warm."""
-    is_prefill_bound: bool
     work_ratio: float
     """`replicas` over what the same requests would need at the previous cached share."""
     loss_factor: float
@@ -60,7 +59,6 @@ class WorkloadModel:
         return ReplicaDemand(
             replicas=replicas,
             cold_replicas=cold_factor * uncached_replicas,
-            is_prefill_bound=prefill_replicas > stream_replicas,
             work_ratio=replicas / previous_replicas if previous_replicas else 1.0,
             loss_factor=1 + COLD_LOAD_PER_CACHED_SHARE * cached_share * prefill_replicas / (replicas or 1.0),
         )
