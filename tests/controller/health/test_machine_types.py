@@ -139,7 +139,9 @@ def price_by_region(monkeypatch):
             raise price
         return {item: price for item in offerings if item.capacity_type == "spot" and price is not None}
 
-    monkeypatch.setattr(MarketClient, "fetch_prices", fetch_prices, raising=False)
+    # isinstance() caches that a class implements PriceSource, so MarketClient itself must never do so.
+    client_class = type("PricedMarketClient", (MarketClient,), {"fetch_prices": fetch_prices})
+    monkeypatch.setattr("tests.support.control_plane.market.MarketClient", client_class)
     return prices
 
 
