@@ -101,3 +101,14 @@ So there are fewer mechanisms, but hardly fewer numbers.
 The overload scenario's first 240 s, at a third of the fleet and `--stream-scale 0.05`, with eight workers on 18 reserved cores and 1.5% of steal time (one run):
 it was valid, and every promise held. Refusals took 18 ms at p99, work amplification was 1.000, and no engine crashed.
 During the shortage of 111 s, good requests used **96.5%** of the rated streams. That misses the target of 97%; an earlier design had 98.0% over the whole scenario.
+
+Virtual time reproduced that, on 85 replicas of 20 streams with a shortage of 15%. The rest of the streams had gone to retries, which are late in any case. Clients that hang up take a further 1%.
+
+| An overdue retry of a heavy client | Good | Late retries |
+| --- | --- | --- |
+| Is known only to the worker that refused it, and may fill the rated streams | 96.1% | 2.1% |
+| [Is known to every worker](slow-processes.md) | 96.7% | 1.4% |
+| The same for light clients too (not kept) | 96.5% | 1.6% |
+| **Needs a standard deviation of free streams, as far as the measured lag has reached its budget** | 98.0% | 0.0% |
+
+With the assumed lag of a new link instead of the measured one, retries were refused on a fleet with room. No live run has confirmed the 98.0%.

@@ -105,3 +105,26 @@ def test_engine_stays_busy_while_its_agent_waits_for_a_cpu(tmp_path):
         attempts = plane.schedule_load(40, 10, lambda: plane.send_request(worker, 50))
         plane.loop.run_for(12)
     assert count_outcomes(attempts)["complete"] > 0.9 * 10 * 20
+
+
+def test_late_retries_of_a_heavy_client_leave_the_streams_to_first_attempts(tmp_path):
+    """A retry is late in any case, so each one that is served costs a request that would be good."""
+
+    def send_request(user, is_retry):
+        request_id = create_request_id(time.time() - 2 * is_retry, random.getrandbits(62))
+        return plane.send_request(worker, user=user, request_id=request_id, max_tokens=random.randint(5, 25))
+
+    with (
+        pytest.MonkeyPatch.context() as patcher,
+        simulate_data_plane(tmp_path, 4, rated_streams=20, tokens_per_s=5) as plane,
+    ):
+        patcher.setattr(time, "time", lambda: 1.8e9 + plane.loop.time())
+        worker = plane.add_worker()
+        # A new link assumes an overload, and allows no burst that would show one.
+        plane.loop.run_for(90)
+        plane.schedule_load(4, 30, lambda: send_request("light", is_retry=False))
+        first_attempts = plane.schedule_load(28, 30, lambda: send_request("heavy", is_retry=False))
+        retries = plane.schedule_load(28, 30, lambda: send_request("heavy", is_retry=True))
+        plane.loop.run_for(36)
+    later_retries = retries[len(retries) // 3 :]
+    assert count_outcomes(later_retries)["complete"] < 0.1 * count_outcomes(first_attempts)["complete"]

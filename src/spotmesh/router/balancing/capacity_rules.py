@@ -150,9 +150,8 @@ def has_streams_for_turn(links: list[ReplicaLink], placement: Placement) -> bool
 def _has_stream_room(load: ReplicaLoad, placement: Placement) -> bool:
     client, count = placement.client, load.running_stream_count + placement.request.choice_count
     return (
-        count <= load.bounds.flex_streams
+        count <= (load.get_stream_limit(0.0) if client.is_overdue else load.heavy_stream_limit)
         or not load.stream_count
-        or (not client.is_overdue and count <= load.heavy_stream_limit)
         or count <= load.get_stream_limit(client.stream_priority)
     )
 

@@ -50,6 +50,8 @@ class ReplicaLoad:
         """Set by the balancer: the longest uncached prompt that this replica may be given."""
         self.lag_s = LAG_BUDGET_S
         """What open streams have lost to those above the rated figure. A new link assumes an overload."""
+        self._assumed_lag_s = LAG_BUDGET_S
+        """What is left of that assumption in lag_s."""
         self.heavy_stream_limit = 0
         """get_stream_limit(1) at the last tick."""
         self.memory_tokens = 0
@@ -89,17 +91,20 @@ class ReplicaLoad:
     def advance_lag(self, interval_s: float) -> None:
         lost_share = max(0.0, 1 - self.bounds.rated_streams / max(1, self.running_stream_count))
         self.lag_s += interval_s * (lost_share - self.lag_s / LAG_MEMORY_S)
+        self._assumed_lag_s -= interval_s * self._assumed_lag_s / LAG_MEMORY_S
         self.heavy_stream_limit = self.get_stream_limit(1.0)
 
     def get_stream_limit(self, priority: float) -> int:
         """Streams above the rated figure share the engine, which is harmless in a burst but not for long."""
         bounds = self.bounds
-        count = bounds.rated_streams * (
-            1 + BURST_SHARE * (1 - self.lag_s / (LAG_BUDGET_S * max(1.0, priority)))
-        )
+        if not priority:
+            # In a lasting overload, first attempts fill any stream within a standard deviation of the limit.
+            lag_share = min(1.0, (self.lag_s - self._assumed_lag_s) / LAG_BUDGET_S)
+            return round(bounds.rated_streams - bounds.rated_streams**0.5 * lag_share)
+        count = bounds.rated_streams * (1 + BURST_SHARE * (1 - self.lag_s / (LAG_BUDGET_S * priority)))
         # Beyond its budget, a heavy client leaves a few of the rated streams to the light ones.
         min_count = bounds.flex_streams if priority <= 1.5 else bounds.rated_streams
-        return max(min_count, int(count if priority else min(count, bounds.rated_streams)))
+        return max(min_count, int(count))
 
     def get_max_prefill_s(self, request: CompletionRequest) -> float:
         return self.max_flex_prefill_s if request.is_flex else self.max_prefill_s
