@@ -10,7 +10,7 @@ their time; [the manual](../docs/README.md) describes it today.
 | How does an answer survive its replica? | [A stream's life](decisions/stream-lifecycle.md), [real engines](decisions/http-engine.md), [tool calls and reasoning](decisions/resumable-answers.md), [hung engines](decisions/engine-progress.md), [their four states](decisions/progress-states.md), [parsers](decisions/parser-probes.md), [Messages as a chat](decisions/messages-through-chat.md) |
 | How does it survive its router or region? | [Reconnection](decisions/streams-survive-routers.md), [slow routers](decisions/slow-routers-and-transports.md), [cut-off routers](decisions/isolated-routers.md), [a lost region](decisions/region-loss.md) |
 | How does a request ID complete only once? | [The ledger](decisions/ledger.md), [confirmations](decisions/commit-confirmation.md), [cold starts](decisions/cold-start.md), [many workers](decisions/ledger-pacing.md), [adding shards](decisions/adding-ledger-shards.md), [partitions](decisions/ledger-forwarding.md), [etcd members](decisions/member-supervisor.md) |
-| Which requests are refused? | [Deadlines](decisions/deadline-admission.md), [priorities](decisions/priority-limits.md), [credit](decisions/admission.md), [overloaded routers](decisions/overload-control.md), [one slow worker](decisions/slow-worker.md), [stalls](decisions/stall-tolerance.md), [playout](decisions/link-playout.md) |
+| Which requests are refused? | [Deadlines](decisions/deadline-admission.md), [priorities](decisions/priority-limits.md), [slow processes](decisions/slow-processes.md), [credit](decisions/admission.md), [overloaded routers](decisions/overload-control.md), [one slow worker](decisions/slow-worker.md), [stalls](decisions/stall-tolerance.md), [playout](decisions/link-playout.md) |
 | What happens in a partition? | [Isolated routers](decisions/isolated-routers.md), [a region's loss](decisions/region-loss.md) |
 | Which replica gets a request? | [Routing by conversation](decisions/routing.md), [the link to replicas](decisions/router-link.md), [how many links](decisions/link-budget.md), [cells](decisions/cell-windows.md) |
 | Which machines are bought, and how many? | [The risk policy](decisions/risk-policy.md), [types, prices and reservations](decisions/buying-capacity.md), [overflow](decisions/overflow.md), [the floor](decisions/replica-floor.md), [storms](decisions/storms.md), [scale-in](decisions/scale-in.md), [headroom for conversations](decisions/cache-headroom.md), [waves in all regions](decisions/wide-waves.md), [measuring](decisions/demand-by-usage.md) and [forecasting](decisions/demand-forecast.md) demand |
