@@ -100,7 +100,7 @@ class ReplicaLoad:
         if not priority:
             # In a lasting overload, first attempts fill any stream within a standard deviation of the limit.
             lag_share = min(1.0, (self.lag_s - self._assumed_lag_s) / LAG_BUDGET_S)
-            return round(bounds.rated_streams - bounds.rated_streams**0.5 * lag_share)
+            return round(bounds.rated_streams - math.sqrt(bounds.rated_streams) * lag_share)
         count = bounds.rated_streams * (1 + BURST_SHARE * (1 - self.lag_s / (LAG_BUDGET_S * priority)))
         # Beyond its budget, a heavy client leaves a few of the rated streams to the light ones.
         min_count = bounds.flex_streams if priority <= 1.5 else bounds.rated_streams
