@@ -111,3 +111,11 @@ The timeouts of run 1 are gone: 81 in all, against 625,000. That confirms its ca
    At 290 s the cached share fell from 0.81 to 0.73, the engines filled up, and they stayed full. About 1,100 moves from silent links came just before. That they were the trigger is not proven.
 
 I had guessed that smaller machines would cost the same. But the tunnel's CPU time follows the packets, and a machine of four cores has no spare core for it.
+
+## Run 3
+
+Since run 2, [a frame carries three flushes](../decisions/link-playout.md), which halves the packets on links. Slow routers no longer refuse together, the policy keeps headroom for cold caches,
+agents feed their engines by what they observe, and the harness is cheaper.
+
+One machine answers part of the question: a tenth of the fleet now passes the top of the ramp. But there a worker has 20 links and an agent 6, no packet crosses a network, and 18 workers cannot herd.
+The question that remains is whether 156 workers with up to 220 links each hold 25,000 turns/s through the scenario's faults. The cluster is the smallest that leaves routers and replicas about half idle: 67 hosts and 524 cores.
