@@ -17,6 +17,15 @@ from service import MODEL, PORT, Service
 
 EXAMPLE_DIRECTORY = Path(__file__).parent
 KILL_AFTER_EVENT_COUNT = 20
+# One thread on a busy core meets these figures. With higher ones, its replicas would be replaced as slow.
+REPLICA = {
+    "load_time_s": 60,
+    "rated_streams": 2,
+    "tokens_per_s": 4,
+    "first_token_s": 1,
+    "prefill_tokens_per_s": 100,
+}
+TTFT_TARGET_S = 5
 COMMON_FIELDS = {
     "model": MODEL,
     "temperature": 0,
@@ -87,8 +96,9 @@ def main():
     }
     with contextlib.ExitStack() as stack:
         command = [f"{cache_directory}/llama/bin/llama-server", "--model", f"{cache_directory}/model.gguf"]
-        command += ["--port", "{port}", "--threads", "2", "--parallel", "4", "--ctx-size", "4096"]
-        service = Service(directory, stack, engine={"url": "http://127.0.0.1:{port}", "command": command})
+        command += ["--port", "{port}", "--threads", "1", "--parallel", "4", "--ctx-size", "4096"]
+        engine = {"url": "http://127.0.0.1:{port}", "command": command}
+        service = Service(directory, stack, engine=engine, replica=REPLICA, ttft_target_s=TTFT_TARGET_S)
         print(f"logs are in {directory}")
         environment = os.environ | {
             "OPENAI_BASE_URL": f"http://127.0.0.1:{PORT}/v1",
