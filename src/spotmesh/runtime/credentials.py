@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
+import msgspec
+
 from spotmesh.config.base import ConfigError
 from spotmesh.config.security import CertificateConfig, MutualTlsConfig, SecurityConfig
 from spotmesh.runtime.reload import register_reloader
@@ -80,7 +82,11 @@ def _load_files(context: ssl.SSLContext, config: CertificateConfig) -> None:
         if isinstance(config, MutualTlsConfig):
             context.load_verify_locations(config.ca_file)
     except OSError as error:
-        raise ConfigError(f"cannot load {config}: {error}") from None
+        paths = msgspec.structs.asdict(config)
+        if name := next((name for name, path in paths.items() if not Path(path).exists()), None):
+            message = f"tls.{name}: {paths[name]} does not exist; `spotmesh certificate` creates these files"
+            raise ConfigError(message) from None
+        raise ConfigError(f"cannot load {', '.join(paths.values())}: {error}") from None
 
 
 def _reload_files(context: ssl.SSLContext, config: CertificateConfig) -> None:
