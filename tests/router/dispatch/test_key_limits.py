@@ -14,7 +14,7 @@ from tests.client.test_transport import REQUEST, create_async_sdk, wait_for_toke
 from tests.router.dispatch.test_token_counts import MESSAGES, start_service
 from tests.support.data_plane import MODEL, OTHER_API_KEY, read_text, start_data_plane, wait_until
 from tests.support.residency import set_key_options
-from tests.support.router_pair import start_router_pair
+from tests.support.router_pair import ManualClient, start_router_pair
 from tests.support.usage import read_lines
 
 
@@ -101,6 +101,21 @@ async def test_answer_that_moves_to_another_router_is_charged_once_and_never_ref
         pair.first.kill()
         assert (await fetching)["x-ratelimit-limit-requests"] == "1"
         assert count_used_tokens(pair.first.worker) + count_used_tokens(pair.second.worker) == 2 + 100
+
+
+async def test_continuation_of_an_old_cursor_is_limited_like_a_request(tmp_path, monkeypatch):
+    monkeypatch.setattr("spotmesh.router.streams.resumable.MAX_CURRENT_AGE_S", -1)
+    async with start_router_pair(tmp_path, 2) as pair:
+        set_key_options(pair.second.worker, tmp_path, "requests_per_minute=1")
+        await ManualClient({"prompt": "hello"}, "another-id").run_exchange(pair.second)
+        client = ManualClient({"prompt": "hello", "max_tokens": 30_000, "stream": True})
+        exchange = client.start_exchange(pair.first)
+        await wait_until(lambda: client.events)
+        pair.plane.get_busy_replica().kill()
+        pair.first.kill()
+        await exchange
+        await client.run_exchange(pair.second)
+        assert client.get_error() == (429, "rate_limit_exceeded")
 
 
 async def test_token_counts_use_the_request_limit(tmp_path):

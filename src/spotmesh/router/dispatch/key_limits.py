@@ -52,6 +52,16 @@ class KeyLimits:
         """The first exchange, perhaps at a router that has died, has kept its reservation."""
         if key.tokens_per_minute:
             stream.on_end = partial(self._settle_reconnect, key)
+        if key.has_rate_limit:
+            stream.apply_key_limits = partial(self._admit_continuation, key)
+
+    def _admit_continuation(self, key: ApiKey, stream: AccountedStream) -> ApiError | None:
+        """A cursor that was continued before, or is old, starts new work like any request."""
+        now, request = time.monotonic(), stream.request
+        if (error := self._limiter.admit_request(key, now)) is None and key.tokens_per_minute:
+            counts = request.prompt_token_count, _get_max_output_count(request)
+            self.track_stream(stream, key, self._limiter.reserve_tokens(key, *counts, now))
+        return error
 
     def _settle_stream(self, key: ApiKey, reserved_count: float, stream: AccountedStream) -> None:
         prompt_count, output_count, _ = count_stream_usage(stream)

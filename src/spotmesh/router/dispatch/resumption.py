@@ -213,6 +213,8 @@ class Resumer:
             return errors.REPLICA_FAILED
         if stream.needs_admission:
             stream.needs_admission = False
+            if stream.apply_key_limits and (error := stream.apply_key_limits(stream)):
+                return error
             decision = self._admission.choose_link(stream.request, stream.tenant, None)
             return decision if isinstance(decision, ApiError) else None
         return None

@@ -7,6 +7,7 @@ from spotmesh.protocol.frames import Finish
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.protocol.usage import UsageOutcome
 from spotmesh.router import errors
+from spotmesh.router.auth.rate_limiter import RATE_LIMIT_CODE
 from spotmesh.router.streams.assignment import Assignment
 from spotmesh.router.streams.usage_recorder import UsageRecorder
 from spotmesh.router.telemetry.counters import Counters
@@ -27,6 +28,7 @@ class AccountedStream(Assignment):
         "_ttft_s",
         "_usage_recorder",
         "admitted_at",
+        "apply_key_limits",
         "demand_token_count",
         "finish",
         "on_end",
@@ -49,6 +51,8 @@ class AccountedStream(Assignment):
         self.finish: Finish | None = None
         self.resume_count = self.reconnect_count = 0
         self.on_end: Callable[[AccountedStream], None] | None = None
+        self.apply_key_limits: Callable[[AccountedStream], ApiError | None] | None = None
+        """For a continuation with needs_admission."""
         self._error: ApiError | None = None
         self._usage_recorder: UsageRecorder | None = None
 
@@ -100,7 +104,8 @@ class AccountedStream(Assignment):
 
     def _count_error(self, error: ApiError) -> None:
         self._error = error
-        self.log_event("refused" if error in _REFUSALS else "failed", error.code)
+        outcome: Outcome = "limited" if error.code == RATE_LIMIT_CODE else "failed"
+        self.log_event("refused" if error in _REFUSALS else outcome, error.code)
         self._counters.errors[error.code] += 1
 
     def _count_end(self, outcome: str) -> None:
