@@ -19,11 +19,12 @@ from spotmesh.protocol.frames import Stall, Start
 from spotmesh.protocol.load import Workload
 from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.replicas.link import ReplicaLink
+from spotmesh.router.scheduling.playout_buffer import TIMER_SLOT_S
 from spotmesh.router.scheduling.send_queue import SendQueue
 from tests.support.data_plane import create_config
 
 TOKEN_INTERVAL_S, FLUSH_INTERVAL_S, MAX_PLAYOUT_S = 1 / 30, 2 / 30, 0.155
-TOLERANCE_S = 0.003
+TOLERANCE_S = TIMER_SLOT_S + 0.002
 
 
 class StallingLoop(VirtualLoop):
@@ -74,7 +75,8 @@ class LinkPair:
         owner = Mock(bounds=bounds, send_queue=self.send_queue)
         self.link = ReplicaLink(owner, ReplicaEntry("slot", "r", "127.0.0.1:1"), 0.0)
         self.link.is_open, self.link.send = True, Mock()
-        self.outbox._loop, self.link._loop, self.send_queue._loop = self.agent, self.worker, self.worker
+        self.outbox._loop = self.agent
+        self.send_queue._loop = self.send_queue.playout_clock._loop = self.worker
         self.set_flush_interval(FLUSH_INTERVAL_S, max_playout_s)
 
     def set_flush_interval(self, interval_s, max_playout_s=MAX_PLAYOUT_S):

@@ -44,6 +44,7 @@ from spotmesh.router.http.tls_handshake import clear_tls_error
 from spotmesh.router.replicas.conversation_table import PlacementTable
 from spotmesh.router.replicas.health import LinkHealth
 from spotmesh.router.replicas.load import ReplicaLoad
+from spotmesh.router.scheduling.playout_buffer import PlayoutBuffer
 from spotmesh.router.scheduling.send_queue import SendQueue
 from spotmesh.router.streams.resumable import ResumableStream
 from spotmesh.router.streams.stream import Send, State, Stream
@@ -104,10 +105,7 @@ class ReplicaLink(Link[AgentFrame]):
         self._count_callbacks: dict[int, Callable[[Response | Cut], None]] = {}
         self._senders: dict[int, Send] = {}
         self._queued_outputs: dict[int, bytes] = {}
-        self._later_outputs: list[dict[int, bytes]] = []
-        """For the next flushes. The agent sends them in advance, to save frames."""
-        self._playout_timer: asyncio.TimerHandle | None = None
-        self._loop = asyncio.get_running_loop()
+        self._playout = PlayoutBuffer(owner.send_queue.playout_clock, self._queue_outputs)
         self._fragments: dict[int, bytearray] = {}
         self._is_queued = False
         self._transcripts: list[tuple[list[int], bytes]] = []
@@ -250,6 +248,7 @@ class ReplicaLink(Link[AgentFrame]):
 
     def handle_close(self) -> None:
         self.is_ready = False
+        self._playout.close()
         self._owner.handle_link_closed(self)
         while self._count_callbacks:
             stream_id, on_reply = self._count_callbacks.popitem()
@@ -265,43 +264,16 @@ class ReplicaLink(Link[AgentFrame]):
                 self._write_output(stream_id, self._queued_outputs.pop(stream_id, b"") + data)
         else:
             self._owner.send_queue.record_frame()
-            if self._later_outputs or frame.later_outputs:
-                self._hold_later_outputs(frame)
-            self._queue_outputs(outputs)
+            self._queue_outputs(self._playout.add_frame(frame, outputs))
         if len(self._transcripts) >= TRANSCRIPT_BATCH_SIZE:
             self.update_transcripts()
 
     def _queue_outputs(self, outputs: dict[int, bytes]) -> None:
-        self._queued_outputs = merge_outputs(self._queued_outputs, outputs)
-        if not self._is_queued:
-            self._is_queued = True
+        if self._is_queued:
+            self._queued_outputs = merge_outputs(self._queued_outputs, outputs)
+        else:
+            self._queued_outputs, self._is_queued = outputs, True
             self._owner.send_queue.add_sender(self)
-
-    def _hold_later_outputs(self, frame: AgentFrame) -> None:
-        """The frame's clock replaces this link's, so a worker that is behind does not stay behind."""
-        held = self._later_outputs
-        while len(held) > frame.held_count:
-            self._queued_outputs = merge_outputs(self._queued_outputs, held.pop(0))
-        held[: len(frame.later_outputs)] = [
-            *map(merge_outputs, held, frame.later_outputs),
-            *frame.later_outputs[len(held) :],
-        ]
-        if self._playout_timer is not None:
-            self._playout_timer.cancel()
-        self._set_playout_timer(time.monotonic() + frame.next_flush_s)
-
-    def _set_playout_timer(self, due_at: float) -> None:
-        self._playout_timer = None
-        if self._later_outputs:
-            self._playout_timer = self._loop.call_later(due_at - time.monotonic(), self._play_outputs, due_at)
-
-    def _play_outputs(self, due_at: float) -> None:
-        held, interval_s = self._later_outputs, self._owner.send_queue.flush_interval_s
-        outputs = held.pop(0)
-        while held and (due_at := due_at + interval_s) <= time.monotonic():
-            outputs = merge_outputs(outputs, held.pop(0))
-        self._set_playout_timer(due_at)
-        self._queue_outputs(outputs)
 
     def _write_output(self, stream_id: int, data: bytes, sent_size: int | None = None) -> None:
         if stream := self.streams.get(stream_id):
@@ -348,9 +320,8 @@ class ReplicaLink(Link[AgentFrame]):
         """A stream that goes on has then been given exactly the output that its transcript describes."""
         stream_id = stream.stream_id
         data = self._queued_outputs.pop(stream_id, None)
-        for outputs in self._later_outputs:
-            if stream_id in outputs:
-                data = (data or b"") + outputs.pop(stream_id)
+        if later_data := self._playout.take_chunks(stream_id):
+            data = (data or b"") + later_data
         if stream.state is not State.ENDED:
             if data is not None:
                 stream.write_output(data)

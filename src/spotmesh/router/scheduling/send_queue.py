@@ -10,6 +10,7 @@ from typing import Protocol
 import msgspec
 
 from spotmesh.router.scheduling.client_poller import TIME_SLICE_S
+from spotmesh.router.scheduling.playout_buffer import PlayoutClock
 
 MAX_TOKEN_GAP_S = 0.25
 MIN_STALL_S = 0.05
@@ -45,6 +46,7 @@ class SendQueue:
     def __init__(self, token_interval_s: float) -> None:
         self.flush_interval_s = 0.0
         self.is_scheduled = False
+        self.playout_clock = PlayoutClock(lambda: self.flush_interval_s)
         self._token_interval_s = token_interval_s
         self._heap: list[tuple[float, int, float, Sender]] = []
         self._late_sender: Sender | None = None
