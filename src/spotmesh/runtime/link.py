@@ -149,8 +149,10 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
         if self.is_open:
             self.silent_interval_count = 0
             self._has_received = True
-        buffer = self._buffer
-        buffer += data
+        buffer: bytes | bytearray = data
+        if self._buffer:
+            self._buffer += data
+            buffer = self._buffer
         offset, size = 0, len(buffer)
         while size - offset >= 4 and not self.closed.is_set():
             length = _LENGTH.unpack_from(buffer, offset)[0]
@@ -173,9 +175,12 @@ class Link(SharedBufferProtocol, Generic[Incoming]):
                     self._reject_peer(self._describe_mismatch(int(refusal[1])) if refusal else cause)
                     return
                 self.handle_message(message)
-        del buffer[:offset]
+        if buffer is self._buffer:
+            del self._buffer[:offset]
+        elif offset < size:
+            self._buffer += buffer[offset:]
 
-    def _check_greeting(self, frame: bytearray) -> None:
+    def _check_greeting(self, frame: bytes | bytearray) -> None:
         if self.is_replica_peer and not self.accepts_replicas:
             self.reject_replica()
         elif hmac.compare_digest(frame, format_greeting(self.protocol_version, self._cluster_token)):

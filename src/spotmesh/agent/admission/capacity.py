@@ -191,7 +191,7 @@ class Capacity:
             token_limit=account.charged_token_count + int(free_token_count / self._account_count),
             queued_stream_count=self.scheduler.count_prompts(),
             unevictable_stream_count=self.flex_stream_count - self._evictable_count,
-            client_shares=self._shares.take_report(account.shares, now),
+            client_shares=self._shares.take_report(account.shares, self._account_count, now),
             memory=self.memory.report_load(account.prompt_token_count),
             deferred_prefill_s=self.scheduler.get_backlog_s(now) - wait_s,
         )

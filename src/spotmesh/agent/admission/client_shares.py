@@ -10,6 +10,9 @@ REPORTED_CLIENT_COUNT = 12
 """Per resource, of keys and of tenants each. Any other client has under a twelfth of this replica."""
 TRACKED_CLIENT_COUNT = 256
 PREFILL_MEMORY_S = 5.0
+REPORTS_PER_S = 50
+"""To all workers together. A ranking is most of a Status, and a large fleet's workers each sum many."""
+MAX_RANKING_AGE_S = 1.0
 
 
 def _select_largest(amounts: dict[int, float], count: int) -> dict[int, float]:
@@ -52,9 +55,11 @@ class ShareMeter:
             for shares in (self._streams, account.streams):
                 shares.add_amount(workload.api_key_id, workload.tenant_id, -workload.stream_count)
 
-    def take_report(self, account: ShareAccount, now: float) -> ClientShares | None:
+    def take_report(self, account: ShareAccount, account_count: int, now: float) -> ClientShares | None:
         """Return None if the account already has the current ranking."""
-        if now - self._ranked_at >= STATUS_INTERVAL_S:
+        if now - self._ranked_at >= max(
+            STATUS_INTERVAL_S, min(MAX_RANKING_AGE_S, account_count / REPORTS_PER_S)
+        ):
             self._rank_clients(now)
         if account.reported_at == self._ranked_at:
             return None

@@ -33,6 +33,9 @@ AGENT_LINK_TIMEOUT_S = ReplicaLink.heartbeat_interval_s * (ReplicaLink.max_silen
 """By this time an agent has closed the link of a silent worker."""
 MIN_PAUSE_S = 1.0
 """A worker that is merely short of CPU time handles a frame or a tick more often than this."""
+BALANCED_LINKS_PER_TICK = 64
+"""The balancer's figures for the whole fleet take a pass over all links. With more links they change more
+slowly, and are computed less often. A link that comes or goes counts at once."""
 KEEP_ALIVE_INTERVAL_S = 1.5
 """A silent stream gets a comment after one to three of these intervals, and then after each."""
 
@@ -78,6 +81,7 @@ class Dispatcher:
         self._checked_at = math.inf
         self._pause_deadline = math.inf
         self._keep_alive_at = 0.0
+        self._balancer_tick_count = 0
         self._streams_before_keep_alive: OrderedDict[Stream, None] = OrderedDict()
         """Oldest first. They get no comment yet, so that an engine's error can become an HTTP status."""
         self._detached_streams: set[Stream] = set()
@@ -173,6 +177,7 @@ class Dispatcher:
         now = time.monotonic()
         self._pause_deadline = now + interval_s + AGENT_LINK_TIMEOUT_S
         health.update_ejections([link.health for link in self.links], interval_s)
+        self._balancer_tick_count += 1
         self._update_balancer()
         self.placements.sweep_shard()
         self.admission.run_tick(self.count_generating_streams(), loop_lag_s)
@@ -227,4 +232,7 @@ class Dispatcher:
         links = [link for link in self.links if link.is_ready and not link.health.is_ejected]
         self.overflow.links = [link for link in links if link.is_overflow]
         links = [link for link in links if not link.is_overflow]
-        self.balancer.set_links([link for link in links if not link.is_retiring] or links)
+        links = [link for link in links if not link.is_retiring] or links
+        if links != self.balancer.links or self._balancer_tick_count * BALANCED_LINKS_PER_TICK >= len(links):
+            self._balancer_tick_count = 0
+            self.balancer.set_links(links)
