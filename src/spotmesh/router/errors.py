@@ -17,6 +17,10 @@ OVER_FAIR_SHARE = ApiError(
 ROUTER_OVERLOADED = ApiError(
     503, "router_overloaded", "This router is at its limit. Retry after the given delay."
 )
+ALL_ROUTERS_OVERLOADED = ApiError(
+    429, "router_overloaded", "This router and the others are at their limit. Retry after the given delay."
+)
+"""For transports, which take a 503 to another router and pass a 429 to their caller."""
 OUT_OF_MEMORY = ApiError(
     503, "router_overloaded", "This router holds too many request bodies. Retry after the given delay."
 )

@@ -49,8 +49,8 @@ class CapacityModel:
         self.stall_safe_load = 0.0
         """Like load, at STALL_SAFE_INTERVAL_S."""
         self.is_machine_slow = False
-        """The load is above 1, and over half of the CPU time is withheld. Demand alone, which other routers
-        have too, never sets it."""
+        """stall_safe_load is above 1, and over half of the CPU time is withheld. Demand alone, which other
+        routers have too, never sets it."""
         self.max_admission_rate = math.inf
         self.is_surge = False
         """The open streams exceed the baseline by more than a worker with room could take."""
@@ -85,7 +85,7 @@ class CapacityModel:
         costs, demand_count = self._takeover.discount_tick(actual_costs, demand_count)
         self.load = self._predict_utilization(costs, self.smooth_interval_s) / MAX_UTILIZATION
         self.stall_safe_load = self._predict_utilization(costs, STALL_SAFE_INTERVAL_S) / MAX_UTILIZATION
-        self.is_machine_slow = self.load > 1 and costs.slowdown > 2
+        self.is_machine_slow = self.stall_safe_load > 1 and costs.slowdown > 2
         self._saturated_tick_count = (self._saturated_tick_count + 1) * (self.load * MAX_UTILIZATION > 1)
         is_limiting = is_refusing and self.max_admission_rate < math.inf
         self._update_baseline(demand_count, is_refusing)

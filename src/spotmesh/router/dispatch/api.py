@@ -55,6 +55,7 @@ class Api:
         self.is_draining = False
         self.is_behind_balancer = False
         """The balancer compares routers by their weights, so no refusal is needed to move load."""
+        self.has_peer_room = True
         self._keyless_connections: dict[HttpConnection, None] = {}
         """Oldest first."""
         self._keys: dict[bytes, bool] = {}
@@ -295,6 +296,7 @@ class Api:
     def _should_fail_over(self, connection: HttpConnection, request: HttpRequest) -> bool:
         """This worker could still serve the request, with long gaps, so its refusal must never be late."""
         is_slow = self._admission.capacity.is_machine_slow and not self.is_behind_balancer
+        is_slow = is_slow and self.has_peer_room
         return is_slow and can_fail_over(request) and connection.read_input_age_s() < TICK_INTERVAL_S
 
     def _parse_request(self, request: HttpRequest) -> CompletionRequest:
@@ -353,6 +355,9 @@ class Api:
             # A TCP proxy reads no /readyz, and can give the retry to another router only on a new connection.
             connection.request_reconnect()
         is_retryable = error is not errors.ROUTER_OVERLOADED or self._admission.should_allow_retries()
+        is_shared = error is errors.ROUTER_OVERLOADED and not self.has_peer_room
+        if is_shared and is_resumable(request) and not (has_cursor(request) or has_receipt(request)):
+            error = errors.ALL_ROUTERS_OVERLOADED
         connection.respond_error(error, headers, is_retryable=is_retryable)
 
     def _count_attempt(self, request: HttpRequest, key: RequestKey | None) -> int | None:

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import logging
+import random
 import secrets
 import time
 from collections.abc import Iterator
+from functools import partial
 
 import msgspec
 import uvloop
@@ -25,6 +27,7 @@ from spotmesh.router.process.certificate_expiry import CertificateExpiry
 from spotmesh.router.process.controller_links import ControllerLinks
 from spotmesh.router.process.isolation_monitor import UPTIMES_PATH, IsolationMonitor
 from spotmesh.router.process.limit_exchange import KEY_USAGE_PATH, LimitExchange
+from spotmesh.router.process.peer_weights import WEIGHT_PATH, PeerWeights, fetch_weight, list_peer_addresses
 from spotmesh.router.process.startup_checks import check_worker_cpus, claim_addresses
 from spotmesh.router.process.weight_port import (
     DRAIN_ANNOUNCEMENT_S,
@@ -77,6 +80,13 @@ class Supervisor:
         self._changes: dict[type, SupervisorMessage] = {}
         """Since this process's start. A worker that is starting gets them when its link opens."""
         self._monitor = IsolationMonitor(config, name, time.monotonic, self._pool.broadcast)
+        self._peer_weights = PeerWeights(
+            list_peer_addresses(config, name),
+            self._get_serving_weight,
+            partial(fetch_weight, config.security),
+            self._broadcast_change,
+            random.Random(),
+        )
         self._controller_links = ControllerLinks(self._credentials)
         self._weight_port = WeightPort(
             self._pool, self._draining, lambda: self._summarize().get_outage_reason()
@@ -108,6 +118,7 @@ class Supervisor:
             background.append(tasks.create_task(self._report_demand()))
             background.append(tasks.create_task(self._monitor.run()))
             background.append(tasks.create_task(self._limits.run(self._key_grants.found_rate_limit)))
+            background.append(tasks.create_task(self._peer_weights.run()))
             background.append(tasks.create_task(self._track_dependencies()))
             background.append(tasks.create_task(self._key_grants.follow_file(self._pool.broadcast)))
             for name, controller in self._config.controllers.items():
@@ -161,6 +172,13 @@ class Supervisor:
     async def _get_uptimes(self, _: web.Request) -> web.Response:
         return web.json_response(self._monitor.get_uptimes_s())
 
+    def _get_serving_weight(self) -> float:
+        """A router that starts, drains or lacks a dependency sends its clients elsewhere in any case."""
+        return 1.0 if self._get_unready_reason() else self._pool.get_weight()
+
+    async def _get_weight(self, _: web.Request) -> web.Response:
+        return web.json_response(0.0 if self._get_unready_reason() else self._pool.get_weight())
+
     async def _list_replicas(self, _: web.Request) -> web.Response:
         return web.json_response(body=msgspec.json.encode(list(self._directory.entries.values())))
 
@@ -179,6 +197,7 @@ class Supervisor:
                         web.get(CONFIGURATION_PATH, self._get_config_report),
                         web.get(KEY_USAGE_PATH, self._limits.serve_peer),
                         web.get(UPTIMES_PATH, self._get_uptimes),
+                        web.get(WEIGHT_PATH, self._get_weight),
                     ],
                     reuse_port=True,
                     client_port_tls=self._router.tls,

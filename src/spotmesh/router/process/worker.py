@@ -36,6 +36,7 @@ from spotmesh.router.telemetry.messages import (
     ApiKeys,
     Isolation,
     LiveSettings,
+    PeerRoom,
     ReloadCertificates,
     SupervisorMessage,
     WorkerReport,
@@ -81,6 +82,8 @@ class _SupervisorLink(Link[SupervisorMessage]):
             self._api.set_keys(message)
         elif isinstance(message, Isolation):
             self.isolation = message
+        elif isinstance(message, PeerRoom):
+            self._api.has_peer_room = message.has_room
         elif isinstance(message, LiveSettings):
             config = merge_live_settings(self._config, message.settings)
             self._api.set_config(config)

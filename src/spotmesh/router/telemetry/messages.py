@@ -28,6 +28,11 @@ class Isolation(msgspec.Struct, tag=True):
     """Those that every worker lacks through a fault of this router, rather than of the whole service."""
 
 
+class PeerRoom(msgspec.Struct, tag=True):
+    has_room: bool
+    """False while this router is loaded, and no other that it has asked is clearly less so."""
+
+
 class LiveSettings(msgspec.Struct, tag=True):
     settings: Document
     """See config/live.py."""
@@ -66,5 +71,7 @@ class WorkerReport(msgspec.Struct, tag=True):
     """As in DemandReport."""
 
 
-SupervisorMessage = ApiKeys | DirectoryUpdate | Isolation | LiveSettings | ReloadCertificates | KeyLevels
+SupervisorMessage = (
+    ApiKeys | DirectoryUpdate | Isolation | LiveSettings | PeerRoom | ReloadCertificates | KeyLevels
+)
 WorkerMessage = WorkerReport | KeyUsages
