@@ -10,7 +10,6 @@ import contextlib
 import json
 import os
 import random
-import re
 import signal
 import subprocess
 import sys
@@ -38,8 +37,6 @@ AGENT_TRAFFIC = {
     "resuming_share": 1,
 }
 SEGMENT_COUNTERS = ("segs_in", "segs_out", "data_segs_in", "data_segs_out")
-
-_find_pid = re.compile(r"pid=(\d+)").search
 
 
 class Phase(NamedTuple):
@@ -121,20 +118,21 @@ def read_cpu_s(pids):
     )
 
 
-def read_link_segments(pids):
-    """Return the TCP segments of the links between the first router's workers and the replicas."""
-    output = subprocess.run(["ss", "-tinpOH"], capture_output=True, text=True, check=True).stdout
-    sockets = [(int(match[1]), match.string) for match in map(_find_pid, output.splitlines()) if match]
-    replica_addresses = {line.split()[3] for pid, line in sockets if pid in pids["replica"]}
+def read_link_segments(output_directory):
+    """Return the TCP segments of all links to replicas. `ss -p` would take a CPU for over a second."""
+    records = (output_directory / "addresses.jsonl").read_text().splitlines()
+    replica_addresses = {json.loads(record)["address"] for record in records}
+    output = subprocess.run(["ss", "-tinOH"], capture_output=True, text=True, check=True).stdout
     counts = Counter()
-    for pid, line in sockets:
-        if pid in pids["worker"] and line.split()[4] in replica_addresses:
-            fields = dict(field.split(":", 1) for field in line.split() if ":" in field)
+    for words in map(str.split, output.splitlines()):
+        if words[4] in replica_addresses:
+            fields = dict(word.split(":", 1) for word in words if ":" in word)
             counts.update({name: int(fields.get(name, 0)) for name in SEGMENT_COUNTERS}, links=1)
     return counts
 
 
 def summarize_costs(cpu_s, segments, request_count):
+    """The figures per request assume one router."""
     return {
         "cores": {role: round(value / PHASE_S, 2) for role, value in cpu_s.items()},
         "worker_ms_per_request": round(1000 * cpu_s["worker"] / request_count, 2),
@@ -195,13 +193,16 @@ def main():
             time.sleep(0.1)
         manifest = json.loads(manifest_file.read_text())
         pids = list_pids(manifest, process.pid)
+        os.sched_setaffinity(
+            0, os.sched_getaffinity(0).difference(*map(os.sched_getaffinity, pids["worker"]))
+        )
         with contextlib.suppress(PermissionError):
             # Otherwise a wait for a CPU would lengthen the stops.
-            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
-        samples = [(read_cpu_s(pids), read_link_segments(pids))]
+            os.sched_setscheduler(0, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(1))
+        samples = [(read_cpu_s(pids), read_link_segments(output_directory))]
         for index, phase in enumerate(map(PHASES.get, arguments.phases), 1):
             play_phase(phase, pids.get(phase.role, []), manifest["start_time"] + index * PHASE_S, rng)
-            samples.append((read_cpu_s(pids), read_link_segments(pids)))
+            samples.append((read_cpu_s(pids), read_link_segments(output_directory)))
     paths = (output_directory / "clients").glob("*.bin")
     attempts = np.concatenate([np.fromfile(path, RECORD_FIELDS) for path in paths])
     for index, name in enumerate(arguments.phases):
