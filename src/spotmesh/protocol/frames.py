@@ -33,6 +33,7 @@ reconnected elsewhere, or has cancelled. Only a stream with a handle gets these 
 """
 STATUS_INTERVAL_S = 0.2
 """An idle agent repeats its Status after this time, so silence on a link is a failure."""
+CHUNK_FORMAT = b"%x\r\n%b\r\n"
 COUNT_TIMEOUT_S = 10.0
 RECONNECT_GRACE_S = 3.0
 """An answer waits this long for a client whose connection has ended."""
@@ -234,4 +235,4 @@ def merge_outputs(earlier: dict[int, bytes], later: dict[int, bytes]) -> dict[in
 
 def format_chunk(data: bytes) -> bytes:
     """Frame data, which must not be empty, for HTTP's chunked transfer coding."""
-    return b"%x\r\n%b\r\n" % (len(data), data)
+    return CHUNK_FORMAT % (len(data), data)

@@ -102,7 +102,7 @@ class Outbox:
             self.sources.pop(stream_id, None)
             now = time.monotonic()
             number = self._get_flush_number(now + self.get_flush_delay_s(now))
-            self._playout.add_outputs(_take_outputs({stream_id: source}), number, self._lead)
+            self._playout.add_outputs({stream_id: source}, number, self._lead)
         else:
             self.sources[stream_id] = source
         if self.flush_handle is None:
@@ -171,7 +171,8 @@ class Outbox:
         """With may_skip, send no frame while the worker still has output for every stream's next send."""
         if self._is_closed:
             return
-        self._send_urgent_frame()
+        if self._is_urgent_frame_scheduled:
+            self._send_urgent_frame()
         self.flush_handle = None
         now, playout = time.monotonic(), self._playout
         sources, self.sources = self.sources, {}
@@ -180,20 +181,16 @@ class Outbox:
         if not self._lead and playout.is_idle(number):
             self._send_frame(_take_outputs(sources), self._take_messages(), self._take_due_status(now))
             return
-        playout.add_outputs(_take_outputs(sources), number, self._lead)
+        playout.add_outputs(sources, number, self._lead)
         next_flush_s = (number + 1) * self.flush_interval_s - _get_flush_phase_s() - now
         if self.backlog.queues or playout.size > MAX_SHARED_FRAME_BYTES / 2:
             self._send_frame(playout.take_all_outputs(), self._take_messages(), self._take_due_status(now))
         elif may_skip and playout.can_skip_flush(number):
             self._set_flush_timer(now, next_flush_s)
         else:
-            outputs, held_count, later_outputs = playout.take_frame(number)
-            frame = self._build_frame(outputs, self._take_messages(), self._take_due_status(now))
-            frame.later_outputs, frame.held_count, frame.next_flush_s = (
-                later_outputs,
-                held_count,
-                next_flush_s,
-            )
+            frame = self._build_frame((), self._take_messages(), self._take_due_status(now))
+            playout.fill_frame(frame, number)
+            frame.next_flush_s = next_flush_s
             self._send(frame)
 
     def _set_flush_timer(self, now: float, delay_s: float) -> None:

@@ -1,15 +1,16 @@
 """Assigns a link's outputs to the flushes at which the worker sends them to clients. Performs no I/O.
 
-A frame costs as much as seven sends to clients, and two packets. So a link with few streams sends one frame
-for several flushes, and the worker plays it out (journal/decisions/link-playout.md). A stream's *lead* is the
+A frame costs two packets, and a system call at both ends. So a link with few streams sends one frame for
+several flushes, and the worker plays it out (journal/decisions/link-playout.md). A stream's *lead* is the
 number of flushes for which it has output in advance. It starts at 0, and grows while each token gets a flush
 of its own. Clients get output at every flush either way, so a stall causes no longer gap than without a lead.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Mapping
 
-from spotmesh.protocol.frames import merge_outputs
+from spotmesh.agent.engine import OutputSource
+from spotmesh.protocol.frames import CHUNK_FORMAT, AgentFrame, encode_entries, merge_outputs
 
 Output = tuple[int, bytes, bytes]
 """A stream ID, an HTTP chunk or nothing, and its transcript entry."""
@@ -21,67 +22,80 @@ class PlayoutSchedule:
     def __init__(self) -> None:
         self.ramping_ids: set[int] = set()
         """The streams whose lead is below the maximum. Their outputs should be added token by token."""
-        self.entries: dict[int, bytes] = {}
-        """For every stream that has unsent output."""
         self.size = 0
-        """Of the unsent outputs and entries, in bytes."""
+        """Of the unsent events and entries, in bytes."""
+        self._entries: defaultdict[int, bytes] = defaultdict(bytes)
+        """For every stream that has unsent output."""
         self._outputs: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
         """Unsent, by flush number and stream ID."""
         self._last_numbers: dict[int, int] = {}
         self._last_sent_number = 0
 
-    def add_outputs(self, outputs: Iterable[Output], number: int, max_lead: int) -> None:
-        """number is that of the earliest flush that can take them."""
-        entries, last_numbers, max_number = self.entries, self._last_numbers, number + max_lead
-        for stream_id, output, entry in outputs:
-            entries[stream_id] = entries.get(stream_id, b"") + entry
-            self.size += len(output) + len(entry)
-            if not output:
+    def add_outputs(self, sources: Mapping[int, OutputSource], number: int, max_lead: int) -> None:
+        """number is that of the earliest flush that can take them. This is the hot path."""
+        entries, last_numbers, max_number = self._entries, self._last_numbers, number + max_lead
+        for stream_id, source in sources.items():
+            events, entry = source.take_output()
+            entries[stream_id] += entry
+            self.size += (size := len(events)) + len(entry)
+            if not size:
                 continue
-            due_number = last_numbers.get(stream_id, 0)
-            if due_number < max_number:
-                last_numbers[stream_id] = due_number = max(due_number + 1, number)
+            due_number = last_numbers.get(stream_id, 0) + 1
+            if due_number == max_number:
+                last_numbers[stream_id] = due_number
+                self._outputs[due_number][stream_id] = CHUNK_FORMAT % (size, events)
+            elif due_number < max_number:
+                last_numbers[stream_id] = due_number = max(due_number, number)
+                self._outputs[due_number][stream_id] = CHUNK_FORMAT % (size, events)
+            else:
+                outputs = self._outputs[due_number - 1]
+                outputs[stream_id] = outputs.get(stream_id, b"") + CHUNK_FORMAT % (size, events)
             if due_number < max_number:
                 self.ramping_ids.add(stream_id)
-            else:
+            elif self.ramping_ids:
                 self.ramping_ids.discard(stream_id)
-            due_outputs = self._outputs[due_number]
-            due_outputs[stream_id] = due_outputs.get(stream_id, b"") + output
 
     def can_skip_flush(self, number: int) -> bool:
         """Return whether outputs wait, and all of them for later flushes."""
-        return min(self._outputs, default=number) > number
+        return bool(self._outputs) and min(self._outputs) > number
 
     def is_idle(self, number: int) -> bool:
         """Return whether neither this schedule nor the worker holds output after flush `number`."""
-        return not self.entries and self._last_sent_number <= number
+        return not self._entries and self._last_sent_number <= number
 
-    def take_frame(self, number: int) -> tuple[list[Output], int, list[dict[int, bytes]]]:
-        """Return the outputs that are due, and AgentFrame's held_count and later_outputs."""
-        held_count, last_number = max(0, self._last_sent_number - number), max(self._outputs, default=0)
-        later_outputs = [self._outputs.pop(each, {}) for each in range(number + 1, last_number + 1)]
-        self._last_sent_number = max(self._last_sent_number, last_number)
-        self._last_numbers = {key: last for key, last in self._last_numbers.items() if last >= number}
-        self.ramping_ids.intersection_update(self._last_numbers)
-        return self._take_remaining_outputs(), held_count, later_outputs
+    def fill_frame(self, frame: AgentFrame, number: int) -> None:
+        """Move all unsent outputs into a frame that has none."""
+        outputs, last_number = self._outputs, max(self._outputs) if self._outputs else 0
+        frame.later_outputs = [outputs.pop(each, {}) for each in range(number + 1, last_number + 1)]
+        if self._last_sent_number > number:
+            frame.held_count = self._last_sent_number - number
+        if last_number > self._last_sent_number:
+            self._last_sent_number = last_number
+        get_output, entries = self._take_merged_outputs().get, self._entries
+        frame.stream_ids, frame.transcript = list(entries), encode_entries(list(entries.values()))
+        frame.outputs = [get_output(stream_id, b"") for stream_id in entries]
+        if len(self._last_numbers) > 2 * len(entries):
+            self._last_numbers = {key: last for key, last in self._last_numbers.items() if last >= number}
+            self.ramping_ids.intersection_update(self._last_numbers)
+        entries.clear()
 
     def take_all_outputs(self) -> list[Output]:
         """End every lead. The caller must send the result with a held_count of 0."""
         self._last_sent_number = 0
         self._last_numbers.clear()
         self.ramping_ids.clear()
-        return self._take_remaining_outputs()
+        outputs, entries, self._entries = self._take_merged_outputs(), self._entries, defaultdict(bytes)
+        return [(stream_id, outputs.get(stream_id, b""), entry) for stream_id, entry in entries.items()]
 
     def discard_stream(self, stream_id: int) -> None:
-        self.entries.pop(stream_id, None)
+        self._entries.pop(stream_id, None)
         self.ramping_ids.discard(stream_id)
         for outputs in self._outputs.values():
             outputs.pop(stream_id, None)
 
-    def _take_remaining_outputs(self) -> list[Output]:
+    def _take_merged_outputs(self) -> dict[int, bytes]:
         merged: dict[int, bytes] = {}
-        for _, outputs in sorted(self._outputs.items()):
-            merged = merge_outputs(merged, outputs)
-        entries, self.entries, self.size = self.entries, {}, 0
-        self._outputs.clear()
-        return [(stream_id, merged.get(stream_id, b""), entry) for stream_id, entry in entries.items()]
+        for number in sorted(self._outputs):
+            merged = merge_outputs(merged, self._outputs.pop(number))
+        self.size = 0
+        return merged
