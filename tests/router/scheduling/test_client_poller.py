@@ -42,3 +42,23 @@ async def test_new_request_does_not_wait_for_the_handling_of_earlier_reconnects(
     await wait_until(lambda: 299 in ended_at)
     assert sorted(range(300), key=ended_at.get) == list(range(300))
     assert ended_at["request"] < 0.5 * ended_at[299]
+
+
+async def test_expedited_socket_skips_the_backlog_once(monkeypatch):
+    monkeypatch.setattr("spotmesh.router.scheduling.client_poller.TIME_SLICE_S", -1.0)
+    poller, log, descriptors = ClientPoller(), [], [os.eventfd(1) for _ in range(20)]
+
+    def read_socket(index):
+        os.eventfd_read(descriptors[index])
+        if index not in log and index == 19:
+            os.eventfd_write(descriptors[index], 1)
+        log.append(index)
+
+    for index, descriptor in enumerate(descriptors):
+        poller.add_reader(descriptor, partial(read_socket, index))
+    poller.expedite_next_read(descriptors[19])
+    await wait_until(lambda: len(log) == 21)
+    for descriptor in descriptors:
+        poller.remove_reader(descriptor)
+        os.close(descriptor)
+    assert log == [0, 19, *range(1, 20)]

@@ -94,6 +94,9 @@ class ClientSocket:
         if not self.is_closed:
             self._poller.remove_reader(self.descriptor)
 
+    def expedite_next_read(self) -> None:
+        self._poller.expedite_next_read(self.descriptor)
+
     def resume_reading(self) -> None:
         if not self.is_closed:
             self._poller.add_reader(self.descriptor, self._handle_readable)

@@ -36,6 +36,7 @@ class ClientPoller:
         self._epoll = select.epoll()
         self._callbacks: dict[int, Callable[[], None]] = {}
         self._backlog: OrderedDict[int, float] = OrderedDict()
+        self._expedited: set[int] = set()
         self._is_backlog_scheduled = self._is_deferred_scheduled = False
         self._arrived_at: float | None = None
         """Of the socket from the backlog that is being read, or was read last."""
@@ -53,8 +54,14 @@ class ClientPoller:
         if self._callbacks.pop(descriptor, None) is not None:
             self._epoll.unregister(descriptor)
             self._backlog.pop(descriptor, None)
+            self._expedited.discard(descriptor)
             if not self._callbacks:
                 self._loop.remove_reader(self._epoll.fileno())
+
+    def expedite_next_read(self, descriptor: int) -> None:
+        """The socket's next input will probably complete an admitted request, so it skips the backlog."""
+        if descriptor in self._callbacks:
+            self._expedited.add(descriptor)
 
     def add_source(self, descriptor: int, source: Source) -> None:
         """A source stands for many clients, so it gets a slice per iteration instead of a turn per round."""
@@ -115,7 +122,9 @@ class ClientPoller:
     def _extend_backlog(self, descriptors: Iterable[int]) -> None:
         now = time.monotonic()
         for descriptor in descriptors:
-            if descriptor in self._callbacks:
+            if descriptor in self._expedited:
+                self._read_socket(descriptor)
+            elif descriptor in self._callbacks:
                 self._epoll.modify(descriptor, select.EPOLLONESHOT)
                 self._backlog.setdefault(descriptor, now)
 
@@ -145,6 +154,7 @@ class ClientPoller:
             self._read_socket(descriptor)
 
     def _read_socket(self, descriptor: int) -> None:
+        self._expedited.discard(descriptor)
         if callback := self._callbacks.get(descriptor):
             callback()
 

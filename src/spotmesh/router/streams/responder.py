@@ -87,6 +87,7 @@ class EnvelopeResponder(Responder):
 
     def send_receipt(self, receipt: bytes) -> None:
         super().end_stream(envelope.RECEIPT_PREFIX + receipt + envelope.BLOCK_END)
+        self._connection.expedite_next_read()
 
     def send_reply(self, status: int, body: bytes, headers: bytes = b"") -> int:
         if not self._has_envelope and status != 200:
