@@ -54,7 +54,6 @@ class WorkerSession:
         replica, workload = self._replica, request.workload
         self.cancel_stream(request.stream_id)
         self._last_stream_id = request.stream_id
-        self.outbox.accepts_fragments = request.accepts_fragments
         self._account.add_workload(workload)
         if replica.has_handed_over or not replica.is_engine_ready:
             self.outbox.add_message(Cut(request.stream_id, "handover"), is_urgent=True)
@@ -92,7 +91,7 @@ class WorkerSession:
             self.handle_end(generation)
 
     def attach_stream(self, attach: Attach) -> None:
-        self._last_stream_id, self.outbox.accepts_fragments = attach.stream_id, True
+        self._last_stream_id = attach.stream_id
         self._replica.answers.attach_answer(attach, self)
 
     def detach_stream(self, stream_id: int, *, is_worker_lost: bool) -> None:

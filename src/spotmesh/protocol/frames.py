@@ -60,7 +60,7 @@ class Start(Message, tag=0):
     """The stream's earlier entries, concatenated. The engine continues after them."""
     is_streaming: bool = True
     accepts_fragments: bool = False
-    """The worker decodes Fragment, which those of 0.2.0 do not."""
+    """Agents of 0.3.0 send no Fragment without it. Later ones ignore it."""
     handle: bytes = b""
     """Random per Start. If set, the agent frames the output as records, and retains it for an Attach."""
     client_transcript_size: int | None = None

@@ -159,7 +159,6 @@ def test_gap_is_at_most_the_stall_and_one_interval_and_the_lead_returns(create_p
 def test_client_gets_every_token_once_and_what_the_transcript_describes(create_pair, monkeypatch, seed):
     rng, pair = random.Random(seed), create_pair()
     monkeypatch.setattr(outbox_module, "MAX_SHARED_FRAME_BYTES", rng.choice([40, 1 << 20]))
-    pair.outbox.accepts_fragments = True
     for process in pair.agent, pair.worker:
         process.stall = (stall_at := pair.loop.now + rng.uniform(0, 2), stall_at + rng.uniform(0, 0.4))
     for _ in range(rng.choice([2, 6, 2 * MAX_PLAYOUT_STREAMS])):

@@ -59,7 +59,6 @@ class Outbox:
         build_status: Callable[[], Status | None],
         fail_stream: Callable[[int, Exception], None] = lambda stream_id, error: None,
     ) -> None:
-        self.accepts_fragments = False
         self.backlog = Backlog()
         self._fail_stream = fail_stream
         self._is_closed = self._is_paused = self._is_fragment_scheduled = False
@@ -241,7 +240,7 @@ class Outbox:
         """What does not fit goes to the backlog."""
         stream_ids, outputs, entries = [], [], []
         queued_ids = self.backlog.queues
-        free_size = MAX_SHARED_FRAME_BYTES if self.accepts_fragments else math.inf
+        free_size = MAX_SHARED_FRAME_BYTES
         for stream_id, output, entry in stream_outputs:
             if (size := len(output) + len(entry)) > free_size or stream_id in queued_ids:
                 self._queue_frame(
