@@ -34,3 +34,19 @@ A heartbeat costs about a thirtieth of a reconnect.
 - While all its other routers have failed recently, a transport waits 7 s for one, and passes its `router_overloaded` on.
 
 Keeping the old connection open during a reconnect would be safer still. But httpcore closes a connection at its read timeout, so the synchronous transport would need a thread per stream.
+
+## When no router has room
+
+A slow router now asks up to three peers for their weights, twice a second. It refuses for mere slowness only while one of them is lighter by a quarter.
+That makes an earlier refusal safe, so it starts once the worker no longer tolerates a stall. Without such a peer, a full router gives a transport 429 instead of 503, which the transport passes to its caller.
+
+The scenario's first 85 s ran once per row, at the same time, on 10 or 11 shared AMD EPYC cores each. All runs were valid.
+
+| Code | Late first tokens while two are slow | Bad of 49,988 | Of those, late ends |
+| --- | --- | --- | --- |
+| Before | 338 | 17,725 | 4,238 |
+| With the peers' weights | 33 | 17,554 | 4,162 |
+| Plain clients | 2 | 10,683 | 0 |
+
+**I had guessed that the refusals of three routers in turn caused the difference. They did not.** With all routers at 0.12 of a core, the backlog of unread requests exceeds the transport's timeout, so most attempts end without any reply.
+And the late ends were receipts, which waited in that backlog. A connection that has just been given a receipt now skips it once.

@@ -17,7 +17,7 @@ from rich.table import Column, Table
 
 from spotmesh.cli.supply_table import build_supply_table
 from spotmesh.config.base import ConfigError
-from spotmesh.config.router import SIZED_STREAMS_PER_WORKER
+from spotmesh.config.router import SIZED_CONVERSATION_STREAMS_PER_WORKER, SIZED_STREAMS_PER_WORKER
 from spotmesh.config.service import FleetConfig, ServiceConfig
 from spotmesh.policy.base import Overflow, Plan, Snapshot
 from spotmesh.policy.billing import compute_on_demand_cost, summarize_supplies
@@ -149,9 +149,10 @@ def print_priced_plan(config: ServiceConfig, stream_count: int | None) -> None:
         console.print(f"Schedule {name}: {schedule.replicas:g} replicas, next start {start_text}.")
     worker_count = sum(router.worker_count for router in config.routers.values())
     needed_count = max(1, math.ceil(planned_stream_count / SIZED_STREAMS_PER_WORKER))
+    conversation_count = max(1, math.ceil(planned_stream_count / SIZED_CONVERSATION_STREAMS_PER_WORKER))
     console.print(
         f"Router workers: {worker_count:,}, and {needed_count:,} needed at {SIZED_STREAMS_PER_WORKER:,} "
-        "streams each."
+        f"streams each. With conversations, plan {conversation_count:,}."
     )
     warnings = find_warnings(config, plan, capacity, total_cost)
     if worker_count < needed_count:

@@ -9,6 +9,8 @@ from spotmesh.config.security import CertificateConfig
 
 SIZED_STREAMS_PER_WORKER = 1600
 """A worker then takes half of its core, and its streams stay smooth through a stall of 150 ms."""
+SIZED_CONVERSATION_STREAMS_PER_WORKER = 1000
+"""The same for coding agents' traffic in a large fleet, where a worker has 200 links."""
 
 HeaderName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_-]+\Z")]
 
