@@ -85,10 +85,18 @@ The result of 5 per million with known lengths, before the deadline queue, was n
 | ID | Result |
 | --- | --- |
 | loads-2, loads-4, prefills-3, prefills-5, prefills-6, known-1 | Their tests pass. One replica in eight takes no blocking prompt, which costs a service of only such prompts an eighth of its prefill. |
-| loads-8 | Fixed once the agent has seen a hit at that age: it now indexes prompts without a key. Before that, 2 of 10 are refused. Assuming a cache would make requests wait behind misses. |
-| loads-1, known-18 | Open. Both need a prefill that can be paused. Cancelling and resending does that on an engine that keeps the finished blocks, but the simulated one does not, so a long prompt could starve. Not built. |
-| known-17 | Open. Two workers beyond 200 ms cannot both learn in time that one must refuse, unless one refuses on an idle fleet. |
-| apis-4 | Open. Admitting the stream risks cutting it, and a stream that has begun must finish. |
+
+Five remain open. A fix for each was built and run in simulated time, and each broke something that matters more.
+
+| ID | The attempt | Its test | What it broke |
+| --- | --- | --- | --- |
+| loads-8 | Assume that the engine keeps every prompt until it has reported one hit or miss. | Passes | On an engine without a cache, a burst of ten waits up to 12 s, where nine got a quick 429. |
+| loads-1 | Cancel a long flex prefill when a standard request arrives, and start it again when the engine is idle. | Passes | The flex prompt of 4 s took 27 s beside 0.5 requests/s, and waited for the end of the traffic beside 2/s. |
+| known-18 | Cancel a wrongly predicted hit that blocks others, and queue it behind them at its full cost, instead of moving the others. | Fails | The long prompt lost 0.6 to 0.8 s, and the case of two replicas failed too. |
+| known-17 | A far worker sends no blocking prompt to a replica that has other workers. | Passes | An idle fleet of 40 replicas refused all long prompts of a far worker. Two workers beyond 200 ms cannot both learn in time that one must refuse. |
+| apis-4 | Admit a stream that cannot resume if 512 tokens fit into the notice. | Passes | A longer answer is then cut, and a stream that has begun must finish. The test of that refusal failed. |
+
+The two cancellations would cost less on an engine that keeps the finished blocks of a cancelled prompt. The simulated one does not.
 
 ## Constants
 
