@@ -78,8 +78,26 @@ Until an agent has seen a hit at some age, it charges such a prompt as a miss, a
 
 Counting the agent's delay twice gained nothing (16.7% against 15.9% under stalls).
 
+## A valid live run, and a mistake
+
+A shortened agents' scenario at a tenth of the fleet, on quiet cores, had no bad request during its whole ramp. The engines' queues were 0.03 s.
+Its four faults within 120 s cost 324 of 296,152 scored requests, which is 1,094 per million. The whole scenario spreads its faults over 840 s.
+
+| Fault | Bad requests | Cause |
+| --- | --- | --- |
+| Two of 59 replicas lost without notice | 111 | A tool call was generated again. The checker counts 75 as unavoidable, and 39 also waited over 1 s for their prefill. |
+| | 61 | A resume waited 1 to 5 s for its prefill. About 690 resumes arrived within 2 s. |
+| | 6 | Refused |
+| A router is killed | 88 | Its neighbor stalled under the reconnections, so most first tokens came after 1.6 to 3 s. Eight were refused. |
+| Two routers are throttled | 54 | They read requests 1.1 to 1.4 s late. |
+| A wave with notice | 2 | A tool call was generated again. |
+| None of these | 2 | Not examined |
+
+**The new rules broke the promise of fast refusals ten times.** That neighbor had read requests 0.5 s late for one second, on a fleet with room, and refused those that could no longer be on time. They used to be served.
+So the rules for a late read and a late rejection now apply only once a worker's mean delay over about 5 s exceeds 150 ms. The tables above precede that change.
+
 ## Costs
 
 - A client whose clock is 0.75 to 20 s behind, and whose IDs are UUIDv7, is taken for a retry. In a shortage, it is refused before the others.
 - A turn whose replica is delayed gets a 429 if no other has a queue under 0.3 s, where it used to get a late or uncached answer.
-- If a process stalls for 150 ms during a rejection, and no queue is short, the refusal takes over 200 ms. The request used to wait, and sometimes to be served in time.
+- While the slowness lasts, refusals take over 200 ms, where such requests used to wait and be late.

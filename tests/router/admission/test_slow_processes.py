@@ -18,11 +18,21 @@ def test_wait_in_the_worker_counts_against_the_ttft_target(tmp_path):
     with simulate_data_plane(tmp_path, 2, prefill_tokens_per_s=1000) as plane:
         worker = plane.add_worker()
         worker.admission.poller.get_wait_s = lambda now: read_wait_s
+        plane.send_requests(50, 0.1, lambda: plane.send_request(worker))
         attempts = plane.schedule_load(15, 10, lambda: plane.send_request(worker, 200))
         plane.loop.run_for(12)
     ttfts_s = [read_wait_s + each.ttft_s for each in attempts if each.outcome == "complete"]
     assert len(ttfts_s) > 0.9 * 2 * 10 * 5
     assert max(ttfts_s) < plane.config.ttft_target_s
+
+
+def test_requests_that_one_stall_made_too_old_to_refuse_are_served(tmp_path):
+    with simulate_data_plane(tmp_path, 4, prefill_tokens_per_s=1000) as plane:
+        worker = plane.add_worker(has_reuse=True)
+        worker.admission.poller.get_wait_s = lambda now: 0.6
+        attempts = [plane.send_request(worker, 300, prompt_cache_key=str(index)) for index in range(12)]
+        plane.loop.run_for(2)
+    assert count_outcomes(attempts) == {"complete": 12}
 
 
 @pytest.mark.parametrize("has_spare_prefill", [False, True])
@@ -64,6 +74,9 @@ def test_rejection_that_a_slow_link_delayed_is_refused_at_once(tmp_path):
     with simulate_data_plane(tmp_path, 1, prefill_tokens_per_s=1000) as plane:
         worker, slow_worker = plane.add_worker(), plane.add_worker([0.3])
         slow_worker.balancer.links[0].round_trip_s = slow_worker.balancer.links[0].load._round_trip_s = 0.002
+        for _ in range(60):
+            slow_worker.admission.slowness.record_delay(0.3)
+            plane.loop.run_for(0.1)
         plane.send_request(worker, 3000)
         attempt = plane.send_request(slow_worker)
         plane.loop.run_for(2)

@@ -14,6 +14,7 @@ from spotmesh.router.admission.cost_meter import TICK_INTERVAL_S, WINDOW_TICK_CO
 from spotmesh.router.admission.fair_share import HISTORY_WINDOW_S, LoadShedder
 from spotmesh.router.admission.load_history import LoadHistory
 from spotmesh.router.admission.refusal_history import RefusalHistory
+from spotmesh.router.admission.slowness import SlownessDetector
 from spotmesh.router.admission.token_bucket import AdmissionCredit
 from spotmesh.router.admission.worker_capacity import BUSY_LOAD, MAX_FLUSH_INTERVAL_S, CapacityModel
 from spotmesh.router.balancing.balancer import Balancer
@@ -39,6 +40,7 @@ class Admission:
         self.shedder = LoadShedder(balancer.list_client_shares)
         self.capacity = CapacityModel(1 / config.replica.tokens_per_s)
         self.poller = ClientPoller()
+        self.slowness = SlownessDetector()
         self.accepts_handoffs = True
         self.prefers_sibling = False
         """Clients should reconnect, since their TLS connections cannot be passed to a sibling with room."""
@@ -76,7 +78,8 @@ class Admission:
     ) -> ReplicaLink | ApiError:
         """Return the replica for a new request, or its refusal."""
         now = time.monotonic()
-        request.read_wait_s = self.poller.get_wait_s(now)
+        self.slowness.record_delay(read_wait_s := self.poller.get_wait_s(now))
+        request.read_wait_s = read_wait_s if self.slowness.is_slow else 0.0
         result = self._decide_admission(request, tenant, self._is_overdue(request, key, now), now)
         if not isinstance(result, ApiError):
             self._credit.borrow_token()
@@ -133,6 +136,7 @@ class Admission:
 
         self._balancer.advance_lags(TICK_INTERVAL_S)
         self.shedder.run_tick(TICK_INTERVAL_S)
+        self.slowness.run_tick(TICK_INTERVAL_S)
 
     def _is_overdue(self, request: CompletionRequest, key: RequestKey | None, now: float) -> bool:
         """A retry that has used half of the TTFT target would displace a request that can still meet it.
@@ -141,7 +145,10 @@ class Admission:
         """
         if request.is_sdk_retry or key is None:
             return request.is_sdk_retry
-        max_age_s, id_age_s = self._ttft_target_s / 2, time.time() - request.read_wait_s - key.time_ms / 1000
+        max_age_s, id_age_s = (
+            self._ttft_target_s / 2,
+            time.time() - self.poller.get_wait_s(now) - key.time_ms / 1000,
+        )
         # An ID that is older than any retry says more about the client's clock.
         return max_age_s < id_age_s < HISTORY_WINDOW_S or max_age_s < self._refusals.get_age_s(
             key.digest, now
@@ -158,8 +165,9 @@ class Admission:
             return errors.ROUTER_OVERLOADED
         balancer.assign_key(request)
         # Fairness refuses no request that has waited too long for a refusal in time.
-        if request.read_wait_s >= REFUSAL_DEADLINE_S:
-            client = Client(lambda: 2.0, lambda: 2.0, is_overdue)
+        if self.poller.get_wait_s(now) >= REFUSAL_DEADLINE_S:
+            is_slow = self.slowness.is_slow
+            client = Client(lambda: 2.0, lambda: 2.0, is_overdue and is_slow, may_use_slack=not is_slow)
         else:
             if worker_pressure and 1 + worker_pressure > shedder.get_worker_priority(tenant, is_overdue):
                 return self._get_shedding_error(tenant)

@@ -99,8 +99,8 @@ class Balancer:
     ) -> ReplicaLink | None:
         """A request that can no longer be refused in time uses the slack, as a resume does.
 
-        is_delayed means that a slow process made it so. That is then true of most requests, which would fill
-        every queue with cache misses, so it gets only the slack of streams.
+        is_delayed means that lasting slowness made it so. That is then true of most requests, which would
+        fill every queue with cache misses, so it gets only the slack of streams.
         """
         request, elapsed_s = stream.request, time.monotonic() - stream.admitted_at
         links = self.list_permitted_links(request)

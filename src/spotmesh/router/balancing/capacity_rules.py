@@ -26,6 +26,8 @@ class Client:
     compute_prefill_priority: Callable[[], float]
     is_overdue: bool = False
     """A late retry. Its stream priority is 0 if its client is heavy, and a cache miss needs a short queue."""
+    may_use_slack: bool = False
+    """A single stall has made it too late for a refusal, so a turn may move to any replica with room."""
 
     @cached_property
     def stream_priority(self) -> float:

@@ -45,7 +45,8 @@ class RequestChooser:
             link = self._choose_by_cost(links, placement)
             # A delay passes, so the retry will find its cache. A lack of streams or memory does not.
             is_delayed = is_stalled or not (impairment or holder.load.has_short_queue())
-            return None if is_delayed and link and not link.load.has_short_queue() else link
+            needs_short_queue = is_delayed and not placement.client.may_use_slack
+            return None if needs_short_queue and link and not link.load.has_short_queue() else link
         if impairment is Impairment.UNUSABLE:
             return self._choose_by_cost(links, placement)
         # Streams above the rated figure make long answers late, and overflow takes another cell's room.

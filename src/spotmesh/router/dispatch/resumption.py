@@ -161,10 +161,11 @@ class Resumer:
     def _handle_rejection(
         self, stream: Stream, rejecting_link: ReplicaLink, failures: FailureHistory
     ) -> None:
-        """A request whose refusal would be late by distance alone waits for room, within the TTFT target."""
+        """A request that distance or one stall made too old to refuse waits for room, up to the target."""
         now = time.monotonic()
-        delay_s = stream.request.read_wait_s + now - stream.attached_at - rejecting_link.round_trip_s
-        is_delayed = delay_s > REFUSAL_DEADLINE_S
+        slowness, delay_s = self._admission.slowness, now - stream.attached_at - rejecting_link.round_trip_s
+        slowness.record_delay(delay_s)
+        is_delayed = slowness.is_slow and stream.request.read_wait_s + delay_s > REFUSAL_DEADLINE_S
         may_wait = now - stream.admitted_at > REFUSAL_DEADLINE_S and not is_delayed
         may_retry = failures.add_rejection(is_refusal_late=may_wait)
         if stream.is_resume:
