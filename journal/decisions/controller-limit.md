@@ -51,3 +51,51 @@ Results on reserved cores, one run each. The last three rows still had batched p
 | The same, in a wave of 40% in 36 regions | **0.95** for 5 s, then 0.60 for 35 s | 0.69, then 0.30 | 90% relaunched in 4.0 s, in one term |
 
 So the target of 0.6 core holds in a steady state at 2,000, is borderline at 5,000, and is **missed** during a wave. On overloaded cores, runs at 4,900 lost the lease repeatedly, before and after these changes.
+
+## A leader with half of its CPU time
+
+In [the run of four times the fleet](../measurements/four-times-sizing.md), the relaunch took 14.5 s, and two leaders lost their leases. Their hosts had lost 30 to 57% of their CPU time.
+`controller_load --halve-cpu-time` reproduces both, with a busy loop on each controller's core. At 2,400 replicas, one run relaunched 90% in 12.8 s. Another, with more steal time, took 50 s and had five terms.
+
+**The lease.** Every `await` takes an iteration of the event loop, and in a wave an iteration lasts 0.3 to 0.7 s. A renewal opened a gRPC stream, which takes several iterations before the request is even sent,
+and the next renewal waited for the reply. So a lease expired while the same leader's transactions succeeded. `benchmarks.scale.lease_lag` blocks every iteration for 10 s, on a real etcd. Each row is one run, and includes the rows above it.
+
+| Change | Longest iteration that kept the term | Shortest that lost it |
+| --- | --- | --- |
+| None | 0.15 s | 0.25 s |
+| No renewal waits for the previous reply | 0.15 s | 0.25 s |
+| A timer starts the renewals, as unary calls that need no search for a route | 0.35 s | 0.5 s |
+| The loop's own delay does not count toward "the store is unreachable" | 0.5 s | 0.7 s |
+
+**The relaunch.** The decisions took 3 s, and the rest was the wait for the store and the calls. Three changes were measured only together. Passes take a fifth of the time instead of half.
+A write that a launch waits for goes before the notices and confirmations. And a region gets 12 concurrent terminations, where 630 at once had each opened a TLS connection, just before the second lease was lost.
+
+These runs were on reserved cores, with those three changes and the second row of the lease's table. **The final lease code was not run here.** The machine was slower than for the tables above, with its other cores overloaded.
+
+| Replicas | CPU time | Leader's cores, steady | In the wave's first 5 s | 90% relaunched | Leader changes |
+| --- | --- | --- | --- | --- | --- |
+| 2,000, two runs | All | 0.40, 0.36 | **0.98, 0.97** | 4.1, 3.3 s | 0, 0 |
+| 4,900, three runs | All | **0.72, 0.72, 0.74** | Not run | | 0, 0, 0 |
+| 2,000 | Half | 0.37 | 0.50 | **11.6 s** | **1** |
+| 2,800 | Half | 0.45 | 0.50 | **15.7 s** | **1** |
+| 2,000, with links on a second thread | Half | 0.38 | 0.59 | 6.2 s | 0 |
+| 2,800, the same | Half | 0.58 | 0.56 | 14.8 s | 2 |
+
+So the target of 0.6 core is **missed** at 4,900, and no gain in the relaunch is shown: it took 4.0 s before. With half of a core, 5 s is out of reach for one process.
+The steady load takes 0.37 of that half, and 800 launches with their handshakes take about 3 s of CPU time. Links are about half of the steady profile, passes a quarter, and the status a tenth.
+
+| Rejected | Why |
+| --- | --- |
+| Links on a second thread (`experiments/link_thread`) | The median lag at 2,800 fell from 73 to 9 ms, but it lost its lease too. Two threads also get a larger share beside a busy loop, which a hypervisor would not give them. And a SIGHUP would change the TLS context during a handshake. |
+| A heartbeat in reply to each report, while the connection's state is in the CPU's cache | The standby took 0.371 core with it, and 0.367 without. |
+
+Links in a child process remain the remedy for both misses, because they would run on another core.
+
+## The control store's busiest member
+
+One member took 1.24 cores in that run, and the others 0.12. I had guessed that routers watch too much. All clients do use the leading member, by design, but most of the load was the harness's:
+each of its 101 hosts read all 2,500 slot records every second, in case an event needed a target. `benchmarks.scale.store_clients` gives 1.23 cores for those reads, and 0.27 to 0.38 for the idle watches of 52 routers, on busy shared cores.
+A host now reads the records only before such an event. During the start, the hosts together now poll the status as often as one would.
+
+Watches that ping at the same instants and share one read cut their load by about a quarter: 0.25, 0.19 and 0.24 core, against 0.36, 0.27 and 0.31. That was not kept, because 3 or 4 of 208 new watches timed out in each run.
+Probably etcd drops a progress request for a watch that it has not yet synchronized, and the first ping came that early.

@@ -88,7 +88,7 @@ The hosts are now of 4 cores, with two workers or about 13 replicas each, becaus
 The question is the same, now that streams stay on their router's host, a geography is one cell, clients wait longer on a slow path, and a stalled
 stream moves only into spare capacity. In virtual time, 600 replicas hold the scenario's ramp and waves.
 
-Commit 61d4d73, seed 3102, on the 115 machines of `examples/hosts/twelve-regions.yaml`, none selected. **It collapsed at 290 s, and I stopped it at 358 s,**
+Commit 61d4d73, seed 3102, on the 115 machines of that commit's `examples/hosts/twelve-regions.yaml`, none selected. **It collapsed at 290 s, and I stopped it at 358 s,**
 when the median machine showed 98% of its CPU in use from outside. So it is invalid, and never reached the scored part. It cost 80 core-hours.
 Steal time was 10% on the median host and 46% on the worst. No ID completed twice and no text was wrong. Two transports gave up on a stream.
 

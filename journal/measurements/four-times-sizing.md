@@ -55,7 +55,7 @@ Steal time was 10% on the median host, and over 55% on three. **It is invalid,**
 - **So idle cores do not protect a host that loses most of its time.** That weakens the first remedy of [the peak run](peak-full-scale.md).
 - **The relaunch took 3.5 times as long as on one quiet machine.** The leader's host lost 30% of its CPU time, and 70 of 508 launch calls met a stockout. Which of them mattered was not traced.
   The run predates 79e14d5, which accepts a controller's links in batches.
-- **One member of the control store took 1.24 cores,** and the other two 0.12. Probably every router and controller uses the first member. Not examined.
+- **One member of the control store took 1.24 cores,** and the other two 0.12. Most of that was [the harness's own reads](../decisions/controller-limit.md#the-control-stores-busiest-member).
 - After the traffic had ended, as 630 noticed machines expired, the leader lost its lease twice in 21 s. It had kept it through the scored run, apart from its injected death.
 
 The steps of all 691 reclaims, in seconds:

@@ -81,7 +81,7 @@ They ran on slower machines. Long gaps follow a host's steal time, and hardly an
 - The causes of the 558,000 long gaps were a worker (36%), an agent (34%) and a generator (30%). Five of the 18 replica hosts, those with about 20% of steal time or more, had 97% of the agents' share.
   So two thirds came from simulated processes that share a host, as real clients and replicas would not. That explains them, and excuses none.
 - Generators caused 98% of the late first tokens. On most hosts, one of the three stalled two to three times as long as the others.
-  It was always the last one, which suggests that its CPU also served the network. That was not confirmed.
+  It was always the last one, which suggests that its CPU also served the network. [The hosts' records confirm that](../decisions/simulation-cost.md#what-made-runs-invalid).
 - Workers had 205 stalls over 150 ms. One delays all 1,560 streams of its worker, so the promise's 1% allows about 29 in such a run, with none elsewhere.
   A third of those stalls was the worker's own CPU time.
 

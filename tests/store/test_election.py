@@ -1,7 +1,7 @@
 import asyncio
 
-from spotmesh.store.base import Delete, Put, read_value
-from spotmesh.store.election import Election, LeadershipLoss, parse_leader_name
+from spotmesh.store.base import Compare, Delete, Put, read_value
+from spotmesh.store.election import Election, Leadership, LeadershipLoss, parse_leader_name
 
 
 async def test_one_of_several_candidates_wins(open_client, prefix):
@@ -45,3 +45,19 @@ async def test_new_term_of_the_same_candidate_fences_its_previous_term(store, pr
     previous, current = await election.try_acquire(), await election.try_acquire()
     assert await store.commit([previous.fence], []) is None
     assert await store.commit([current.fence], [])
+
+
+async def test_late_replies_delay_no_renewal(store, prefix, monkeypatch):
+    """A busy leader reads its replies late, although the store has renewed the lease at once."""
+    renewals = asyncio.Queue()
+
+    async def renew_without_reply(lease_id):
+        renewals.put_nowait(lease_id)
+        await asyncio.Future()
+
+    monkeypatch.setattr(store, "renew_lease", renew_without_reply)
+    leadership = Leadership(store, Compare(prefix, b"term"), lease_id=7, ttl_s=0.2)
+    hold = asyncio.create_task(leadership.hold(unreachable_timeout_s=600))
+    async with asyncio.timeout(60):
+        assert [await renewals.get() for _ in range(3)] == [7, 7, 7]
+    assert hold.cancel()

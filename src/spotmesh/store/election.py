@@ -10,7 +10,8 @@ import enum
 import logging
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
+from typing import Any
 
 from spotmesh.store.base import Compare, Put, Store, StoreUnavailableError, read_value
 
@@ -18,6 +19,9 @@ logger = logging.getLogger(__name__)
 
 DEFAULT_TTL_S = 4.0
 RENEWALS_PER_TTL = 4
+ITERATIONS_PER_CALL = 10
+MAX_EXCLUDED_SHARE = 0.75
+"""So a leader whose loop is always slow still notices an unreachable store, within four times the timeout."""
 MAX_POLL_INTERVAL_S = 0.25
 RESIGN_TIMEOUT_S = 1.0
 
@@ -25,6 +29,63 @@ RESIGN_TIMEOUT_S = 1.0
 class LeadershipLoss(enum.Enum):
     LOCK_LOST = "the lease expired or another candidate holds the key"
     STORE_UNREACHABLE = "the store is unreachable, so another candidate may hold the key"
+
+
+class _RenewalTimer:
+    """Starts each renewal from a timer, whether or not the previous one has returned.
+
+    Each await takes an iteration of the event loop, which can last 0.5 s in a wave. One task that renewed and
+    slept in turn would let the lease expire (journal/decisions/controller-limit.md).
+    """
+
+    def __init__(
+        self,
+        renew_term: Callable[[], Coroutine[Any, Any, bool]],
+        ttl_s: float,
+        timeout: asyncio.Timeout,
+        timeout_s: float,
+    ) -> None:
+        """Each confirmed renewal moves timeout to timeout_s later."""
+        self._loop = asyncio.get_running_loop()
+        self.loss: asyncio.Future[LeadershipLoss] = self._loop.create_future()
+        self._renew_term = renew_term
+        self._interval_s = ttl_s / RENEWALS_PER_TTL
+        self._timeout = timeout
+        self._timeout_s = timeout_s
+        self._renewals: set[asyncio.Task[bool]] = set()
+        self._start_renewal()
+
+    def close(self) -> None:
+        self.loss.cancel()
+        self._timer.cancel()
+        for renewal in self._renewals:
+            renewal.cancel()
+
+    def _start_renewal(self) -> None:
+        self._timer = self._loop.call_later(self._interval_s, self._start_renewal)
+        self._loop.call_soon(self._exclude_own_delay, self._loop.time())
+        self._renewals.add(renewal := self._loop.create_task(self._renew_term()))
+        renewal.add_done_callback(self._handle_renewal)
+
+    def _exclude_own_delay(self, iteration_started_at: float) -> None:
+        """A reply that waits for this process's loop is no sign of an unreachable store."""
+        delay_s = ITERATIONS_PER_CALL * (self._loop.time() - iteration_started_at)
+        if not self.loss.done() and (deadline := self._timeout.when()) is not None:
+            self._timeout.reschedule(deadline + min(delay_s, MAX_EXCLUDED_SHARE * self._interval_s))
+
+    def _handle_renewal(self, renewal: asyncio.Task[bool]) -> None:
+        self._renewals.remove(renewal)
+        if renewal.cancelled() or isinstance(error := renewal.exception(), StoreUnavailableError):
+            return
+        # An expired timeout has cancelled self.loss, by cancelling the task that awaits it.
+        if self.loss.done():
+            return
+        if error is not None:
+            self.loss.set_exception(error)
+        elif renewal.result():
+            self._timeout.reschedule(self._loop.time() + self._timeout_s)
+        else:
+            self.loss.set_result(LeadershipLoss.LOCK_LOST)
 
 
 class Leadership:
@@ -46,14 +107,10 @@ class Leadership:
         timeout_s = self._ttl_s + 2 if unreachable_timeout_s is None else unreachable_timeout_s
         try:
             async with asyncio.timeout(timeout_s) as timeout:
-                while True:
-                    next_renewal_at = time.monotonic() + self._ttl_s / RENEWALS_PER_TTL
-                    with contextlib.suppress(StoreUnavailableError):
-                        if not await self._renew_term():
-                            return LeadershipLoss.LOCK_LOST
-                        if not timeout.expired():
-                            timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
-                    await asyncio.sleep(next_renewal_at - time.monotonic())
+                with contextlib.closing(
+                    _RenewalTimer(self._renew_term, self._ttl_s, timeout, timeout_s)
+                ) as timer:
+                    return await timer.loss
         except TimeoutError:
             return LeadershipLoss.STORE_UNREACHABLE
 

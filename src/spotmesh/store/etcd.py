@@ -177,15 +177,11 @@ class EtcdStore:
         return int(request.ID)
 
     async def renew_lease(self, lease_id: int) -> bool:
-        async def send_keep_alive(endpoint: Endpoint) -> bool:
-            requests = [rpc.LeaseKeepAliveRequest(ID=lease_id)]
-            stream = endpoint.lease.LeaseKeepAlive(iter(requests), metadata=_REQUIRE_LEADER)
-            try:
-                return any([response.TTL > 0 async for response in stream])
-            finally:
-                stream.cancel()
-
-        return bool(await self._call(send_keep_alive))
+        request = rpc.LeaseKeepAliveRequest(ID=lease_id)
+        response = await self._call(
+            lambda endpoint: endpoint.renew_lease(request, metadata=_REQUIRE_LEADER), accepts_idle_route=True
+        )
+        return bool(response.TTL > 0)
 
     async def revoke_lease(self, lease_id: int) -> None:
         request = rpc.LeaseRevokeRequest(ID=lease_id)
@@ -241,9 +237,10 @@ class EtcdStore:
         self._route_expires_at = time.monotonic() + ttl_s
         return route
 
-    async def _get_route(self) -> Route:
-        route = self._route
-        if route and route.endpoint.is_connected() and time.monotonic() < self._route_expires_at:
+    async def _get_route(self, accepts_idle_route: bool = False) -> Route:
+        """A renewal accepts an idle route: in a busy process, a search could outlast the lease."""
+        route, is_fresh = self._route, time.monotonic() < self._route_expires_at
+        if route and route.endpoint.is_connected() and (is_fresh or accepts_idle_route):
             return route
         while (route := await self._search_route()) is None:
             await asyncio.sleep(RETRY_INTERVAL_S)
@@ -292,13 +289,14 @@ class EtcdStore:
         *,
         is_idempotent: bool = True,
         request_bytes: int = 0,
+        accepts_idle_route: bool = False,
     ) -> Any:
         reason = self._describe_missing_leader()
         try:
             async with asyncio.timeout(timeout_s):
                 while True:
                     async with asyncio.timeout(CALL_TIMEOUT_S):
-                        route = await self._get_route()
+                        route = await self._get_route(accepts_idle_route)
                     reason = f"{route.endpoint.address}: no reply within {timeout_s} s"
                     try:
                         response = await self._await_response(

@@ -63,6 +63,12 @@ class Endpoint:
         self.kv = rpc.KVStub(self.channel)
         self.watch = rpc.WatchStub(self.channel)
         self.lease = rpc.LeaseStub(self.channel)
+        self.renew_lease = self.channel.unary_unary(
+            "/etcdserverpb.Lease/LeaseKeepAlive",
+            rpc.LeaseKeepAliveRequest.SerializeToString,
+            rpc.LeaseKeepAliveResponse.FromString,
+        )
+        """A stream of one request has the same bytes, but would take several loop iterations to send it."""
         self.cluster = rpc.ClusterStub(self.channel)
         self.maintenance = rpc.MaintenanceStub(self.channel)
 
