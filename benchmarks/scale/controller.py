@@ -31,6 +31,8 @@ async def serve_timed_controller(name):
     async def run_counted_commit(table, operations):
         await commit(table, operations)
         append_event(event_file, "commit", [len(getattr(each, "value", b"")) for each in operations])
+        launch_count = sum(b'"launching"' in getattr(each, "value", b"") for each in operations)
+        append_event(event_file, "stored", launch_count)
 
     def count_launches(owner, launch, revision):
         append_event(event_file, "decision", launch.count)

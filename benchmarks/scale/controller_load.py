@@ -166,7 +166,7 @@ async def run_benchmark(options, cpus):
     Path("wave.new").write_text(json.dumps([0.4, options.wave_spread_s, options.wave_regions]))
     Path("wave.new").rename("wave")
     first_cores = await common.measure_cores(pids, 5)
-    cores = await common.measure_cores(pids, 35)
+    cores = await common.measure_cores(pids, 45)
     launch_times = [at - start_time for at, _ in read_events("cloud-*.events", "launch", start_time)]
     notice_count = len(read_events("cloud-*.events", "notice", start_time))
 
@@ -175,13 +175,16 @@ async def run_benchmark(options, cpus):
         return [round(times[index], 1) if index < len(times) else None for index in indexes]
 
     offerings = Counter(value for _, value in read_events("cloud-*.events", "launch", start_time))
-    decisions = read_events("c?.events", "decision", start_time)
-    decision_times = [at - start_time for at, count in decisions for _ in range(count)]
+    decision_times, stored_times = (
+        [at - start_time for at, count in read_events("c?.events", kind, start_time) for _ in range(count)]
+        for kind in ("decision", "stored")
+    )
     print_row(
         phase="wave",
         cores_first_5_s=first_cores,
-        cores_next_35_s=cores,
+        cores_next_45_s=cores,
         decision_s_first_half_90=list_delays_s(decision_times),
+        stored_s_first_half_90=list_delays_s(stored_times),
         launch_s_first_half_90=list_delays_s(launch_times),
         offering_count=len(offerings),
         largest_offering_counts=[count for _, count in offerings.most_common(4)],

@@ -33,6 +33,8 @@ from spotmesh.runtime.process import run_process
 
 LAUNCH_LATENCY_S = 0.3
 FIRST_LOAD_TIME_S = 5.0
+LIST_DELAY_S = 10.0
+"""For this long, listings show a terminated machine as running."""
 NOTICE_S = 30.0
 STREAM_DURATION_S = 8.0
 PAGE_SIZE = 1000
@@ -107,8 +109,9 @@ class FakeAgent:
 
     def terminate(self):
         self.is_terminated = True
-        self.description = msgspec.structs.replace(self.description, is_terminated=True)
         self._task.cancel()
+        description = msgspec.structs.replace(self.description, is_terminated=True)
+        asyncio.get_running_loop().call_later(LIST_DELAY_S, setattr, self, "description", description)
 
     async def _run(self, dial_delay_s):
         await asyncio.sleep(dial_delay_s)
@@ -169,6 +172,7 @@ class FakeCloud:
             if not agent.is_terminated and agent.notice_deadline is None:
                 append_event(self.event_file, "terminate")
             agent.terminate()
+            await asyncio.sleep(LAUNCH_LATENCY_S)
             return create_response(True)
 
         async def list_prices(request):

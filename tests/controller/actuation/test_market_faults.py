@@ -1,10 +1,13 @@
 """Failed calls, stockouts, throttling and stale listings leak no machine."""
 
+import asyncio
 from collections import Counter
 
 import pytest
 
+from spotmesh.controller.actuation.terminator import MAX_CALLS_PER_REGION
 from spotmesh.protocol.slots import Offering
+from tests.support.control_plane.market import MarketClient
 from tests.support.control_plane.world import build_config, reclaim_region
 
 SPOT = Offering("r0", "a", "spot")
@@ -103,3 +106,22 @@ def test_orphan_that_appears_late_in_listings_is_removed(start_world):
     world.run_until(world.is_consistent, 35)
     world.run_until(lambda: not orphan.is_running and world.is_converged(), 330)
     assert orphan.termination_cause == "terminated"
+
+
+def test_terminations_of_a_wave_share_a_few_connections_per_region(start_world, monkeypatch):
+    world = start_world(build_config(120))
+    terminate_machine, open_ids, open_counts = MarketClient.terminate_machine, set(), []
+
+    async def terminate_slowly(client, machine_id):
+        open_ids.add(machine_id)
+        open_counts.append(len(open_ids))
+        await asyncio.sleep(1)
+        open_ids.remove(machine_id)
+        return await terminate_machine(client, machine_id)
+
+    monkeypatch.setattr(MarketClient, "terminate_machine", terminate_slowly)
+    machines = list(world.markets["r0"].machines)
+    for machine in machines:
+        machine.is_draining = True
+    world.run_until(lambda: not any(machine.is_running for machine in machines), 30)
+    assert len(machines) > max(open_counts) == MAX_CALLS_PER_REGION

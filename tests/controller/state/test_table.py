@@ -61,10 +61,21 @@ async def test_writes_are_batched_and_survive_a_lost_reply(store, lost_reply_cou
     for index in range(500):
         create_slot(table, str(index))
     writer = asyncio.create_task(table.run())
-    await asyncio.wait_for(table.wait_until_stored("499"), 60)
+    await asyncio.wait_for(asyncio.gather(*map(table.wait_until_stored, table.records)), 60)
     writer.cancel()
     assert store.commit_count == 4 + lost_reply_count
     assert (await load_table(store)).records == table.records
+
+
+async def test_awaited_write_goes_before_a_backlog(store):
+    table = await load_table(store)
+    for index in range(500):
+        create_slot(table, str(index))
+    writer = asyncio.create_task(table.run())
+    await table.wait_until_stored("499")
+    writer.cancel()
+    assert store.commit_count == 1
+    assert "499" in (await load_table(store)).records
 
 
 @pytest.mark.parametrize("changed_key", [FENCE.key, SEQUENCE_KEY])

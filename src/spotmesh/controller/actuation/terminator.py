@@ -20,6 +20,8 @@ STALLED_DRAIN_TIMEOUT_S = 300.0
 """A drain ends once the replica has been hung for this long."""
 MAX_DRAIN_DURATION_S = 6 * 3600.0
 """Far longer than any answer. Streams resume only within a revision, so a drain waits for them."""
+MAX_CALLS_PER_REGION = 12
+"""Concurrent calls. Each needs a connection, and hundreds of handshakes at once would stall the leader."""
 MIN_RETRY_INTERVAL_S = 0.5
 MAX_RETRY_INTERVAL_S = 10.0
 TOMBSTONE_RETENTION_S = 3600.0
@@ -40,6 +42,7 @@ class Terminator:
         self._decisions = decisions
         self._tasks = tasks
         self._pacers = {region: CallPacer(observer.get_time) for region in observer.markets}
+        self._call_permits = {region: asyncio.Semaphore(MAX_CALLS_PER_REGION) for region in observer.markets}
         self.errors: dict[str, str] = {}
         """By slot ID, why the last call to terminate its machine failed."""
         self.gone_machines = Tombstones(observer.get_time, TOMBSTONE_RETENTION_S)
@@ -122,10 +125,13 @@ class Terminator:
 
         await self._table.wait_until_stored(record.slot_id)
         retry_interval_s = MIN_RETRY_INTERVAL_S
-        while await pacer.wait_for_turn(is_open):
-            sent_at = self._observer.get_time()
+        while True:
             try:
-                is_gone = await provider.terminate_machine(record.machine_id)
+                async with self._call_permits[region]:
+                    if not await pacer.wait_for_turn(is_open):
+                        return
+                    sent_at = self._observer.get_time()
+                    is_gone = await provider.terminate_machine(record.machine_id)
             except ThrottledError:
                 pacer.record_throttled(sent_at)
                 continue

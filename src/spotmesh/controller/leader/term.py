@@ -30,6 +30,9 @@ from spotmesh.protocol.status import DecisionAction
 from spotmesh.store.base import Compare, Store, StoreUnavailableError, read_value
 
 MIN_PASS_INTERVAL_S = 0.05
+MAX_PASS_INTERVAL_S = 1.0
+PASS_INTERVAL_FACTOR = 4
+"""Passes take a fifth of the time. A wave needs the rest for reports, handshakes and launch calls."""
 SUMMARY_INTERVAL_S = 2.0
 POLICY_STATE_INTERVAL_S = 10.0
 LOAD_RETRY_INTERVAL_S = 0.2
@@ -131,8 +134,8 @@ class Term:
                 duration_s = observer.get_time() - started_at
                 self._counters.pass_count += 1
                 self._counters.pass_duration_s += duration_s
-                # Passes take at most half of the process's time, so that reports and replies are still read.
-                await asyncio.sleep(max(MIN_PASS_INTERVAL_S, duration_s))
+                interval_s = min(PASS_INTERVAL_FACTOR * duration_s, MAX_PASS_INTERVAL_S)
+                await asyncio.sleep(max(MIN_PASS_INTERVAL_S, interval_s))
                 await observer.changed.wait()
 
     def _store_overflow_share(self, plan: Plan | None) -> None:

@@ -1,7 +1,7 @@
 """The leader's slot records, and the fenced, batched writes that store them.
 
-Changes apply to memory at once and reach the store in order. Before a change has an effect outside the
-controller, the caller awaits wait_until_stored().
+Changes apply to memory at once and reach the store in order for each key. Before a change has an effect
+outside the controller, the caller awaits wait_until_stored().
 
 Every transaction compares the election fence and SEQUENCE_KEY, and replaces the latter with a unique value.
 So a transaction that timed out can be repeated, cannot apply after a later one, and fails if the store was
@@ -44,6 +44,8 @@ class FencedOutError(Exception):
 class _PendingWrite:
     operation: Put | Delete
     stored: asyncio.Event = field(default_factory=asyncio.Event)
+    is_awaited: bool = False
+    """It goes first, since a wave queues two other writes for each one that holds up a launch."""
 
 
 class SlotTable:
@@ -94,14 +96,15 @@ class SlotTable:
         key = SLOT_PREFIX + slot_id
         write = self._queued.get(key) or self._in_flight.get(key)
         if write is not None:
+            write.is_awaited = True
             await write.stored.wait()
 
     async def run(self) -> None:
         """Store changes until cancelled, or raise FencedOutError."""
         while True:
             await self._has_queued_writes.wait()
-            keys = list(itertools.islice(self._queued, MAX_TRANSACTION_OPERATIONS - 1))
-            self._in_flight = {key: self._queued.pop(key) for key in keys}
+            keys = sorted(self._queued, key=lambda key: not self._queued[key].is_awaited)
+            self._in_flight = {key: self._queued.pop(key) for key in keys[: MAX_TRANSACTION_OPERATIONS - 1]}
             if not self._queued:
                 self._has_queued_writes.clear()
             await self._commit([write.operation for write in self._in_flight.values()])
