@@ -261,6 +261,25 @@ async def test_overloaded_router_still_serves_a_reconnect(tmp_path):
         assert client.text == EXPECTED_TEXT
 
 
+@pytest.mark.parametrize(("is_streaming", "has_output"), [(True, False), (True, True), (False, False)])
+async def test_only_a_reconnect_before_its_first_token_skips_the_backlog(tmp_path, is_streaming, has_output):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        client = ManualClient(FIELDS | {"stream": is_streaming})
+        exchange = client.start_exchange(pair.first)
+        (generation,) = await wait_until(lambda: engine.generations)
+        generation.expect_silence()
+        if has_output:
+            generation.add_text("one ")
+        await wait_until(lambda: client.text if has_output else client.response.cursor)
+        await kill_router(pair.first, exchange)
+        dispatcher, deferred_calls = pair.second.dispatcher, []
+        dispatcher.admission.poller.call_after_backlog = deferred_calls.append
+        exchange = client.start_exchange(pair.second)
+        await wait_until(lambda: deferred_calls or dispatcher.counters.totals["reconnects"])
+        assert bool(deferred_calls) == (has_output or not is_streaming)
+        await kill_router(pair.second, exchange)
+
+
 async def test_stopping_router_hands_its_streams_to_the_next(tmp_path):
     async with start_router_pair(
         tmp_path, engines=[engine := ScriptedEngine()], router={"drain_timeout_s": 0.1}

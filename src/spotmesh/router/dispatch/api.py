@@ -26,6 +26,7 @@ from spotmesh.router.dispatch.resume_api import (
     can_fail_over,
     has_cursor,
     has_receipt,
+    is_awaiting_first_token,
     is_resumable,
 )
 from spotmesh.router.dispatch.token_counts import TokenCount
@@ -185,6 +186,8 @@ class Api:
                 elif has_receipt(request):
                     if refusal := self._resume_api.commit_receipt(connection, request, key):
                         self._reject_request(connection, request, refusal)
+                elif is_awaiting_first_token(request):
+                    self._admit_reconnect(connection, request, key)
                 else:
                     # Thousands arrive together when a router dies, and new requests have the nearer deadline.
                     copy = msgspec.structs.replace(request, headers=dict(headers))

@@ -25,6 +25,8 @@ _REPLACEABLE_SUFFIX, _LOST_SUFFIX = envelope.REPLACEABLE_SUFFIX.encode(), envelo
 _NEW_HEADERS = (_NEW_RESPONSE, _NEW_RESPONSE + _FAILOVER_SUFFIX)
 _COMMIT_HEADERS = (_COMMIT_REQUEST, _COMMIT_REQUEST + envelope.RETRY_SUFFIX.encode())
 _match_lost_suffix = re.compile(rb"(.*)%b(\d{1,9})" % re.escape(_LOST_SUFFIX)).fullmatch
+_match_empty_position = re.compile(rb"[^.]+\.0\.\d+\.0(\.|$)").match
+_find_stream_field = re.compile(rb'"stream"\s*:\s*true').search
 
 
 def _split_header(request: HttpRequest) -> tuple[bytes, bool, int]:
@@ -45,6 +47,12 @@ def has_cursor(request: HttpRequest) -> bool:
 
 def has_receipt(request: HttpRequest) -> bool:
     return request.headers.get(_HEADER_NAME, b"").strip() in _COMMIT_HEADERS
+
+
+def is_awaiting_first_token(request: HttpRequest) -> bool:
+    """For a request with a cursor. It is only a priority, so the body is not parsed."""
+    header = request.headers[_HEADER_NAME].strip()
+    return bool(_match_empty_position(header) and _find_stream_field(request.body))
 
 
 def can_fail_over(request: HttpRequest) -> bool:
