@@ -116,8 +116,27 @@ So a single week has a standard error of about 70, and three weeks cannot show a
 The mean of all 19 is 97, and `availability_target: 0.9999` asks for 100. Eight of them exceed it, as a target for the mean implies. The default was not changed.
 After [the changes to scale-in](scale-in.md), the 11 validation weeks average 0.258/105, against 0.258/107.
 
-**Without the new keys,** five seeds now give 0.4187/68.2 on *ample* and 0.4118/91.4 on *tight*, against 0.4186/68 and 0.4116/92 for 0.3.0. The unserved demand is level with that release, within a spread of about 3 between seeds.
-The cost is still 0.0001 to 0.0002 higher, and its cause was not found. Loosening the forecast's lower bound on its level did not change it in three runs.
+**Several types now keep a margin.** The sizer spends 1.25 times the budget of unserved demand, because its model overstates the loss by that much. That centers a week on the target, with no margin.
+One type keeps the factor, since anything else would cost more than 0.3.0. Fleets of several types have no such baseline, and use 1. That value was not tuned.
+
+| *pools* | Before | After |
+| --- | --- | --- |
+| Five seeds | 0.266/41 to 53 | 0.2675/33 to 47 |
+| The same with overflow | 0.248/7 to 11 | 0.2477/6 to 10 |
+| 11 validation weeks | 0.258/105 (39 to 156) | 0.260/88 (44 to 143) |
+
+Five of those weeks still exceed 100, and their mean has a standard error of 12.
+
+**Without the new keys,** the cost was 0.0001 to 0.0002 above that of 0.3.0. The cause was the forecast's lower bound, the minimum of the last three buckets, which often exceeds the true level.
+On the same two days of samples, the mean forecast was 332.194 in 0.3.0, 332.299 with that bound, and 332.194 with the minimum of the last load time, which is now the bound.
+Three whole weeks had not shown this, because a week's cost varies by 0.0001 between seeds. Comparing the forecasts alone took seconds.
+
+| Paired seeds | 0.3.0 | Now |
+| --- | --- | --- |
+| ample, 5 seeds | 0.41862/68.4 | 0.41862/68.7 |
+TIGHT
+
+With overflow, five seeds give 0.3681/46 to 53 on *ample*, and 0.3623/33 to 40 on *tight*.
 
 **SpotHedge over five seeds,** at the setting nearest to 100 per million:
 

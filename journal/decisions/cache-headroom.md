@@ -17,14 +17,14 @@ All spot with nothing spare costs 0.333.
 
 | Scenario | Spare and ready | Loading | Under notice or draining | Cost (range) | Target | Ready: at 300 s, mean, least |
 | --- | --- | --- | --- | --- | --- | --- |
-| peak | 0.037 | 0.021 | 0.004 | 0.395 (0.394 to 0.398) | 0.40 | 572, 555, 515 |
-| agents | 0.055 | 0.022 | 0.004 | 0.414 (0.411 to 0.417) | 0.42 | 602, 581, 554 |
-| agents-mixed | 0.014 | 0.022 | 0.004 | 0.374 (0.369 to 0.376) | 0.38 | 546, 521, 493 |
+| peak | 0.036 | 0.021 | 0.004 | 0.395 (0.394 to 0.398) | 0.40 | 572, 555, 515 |
+| agents | 0.054 | 0.022 | 0.004 | 0.413 (0.411 to 0.415) | 0.42 | 602, 580, 553 |
+| agents-mixed | 0.015 | 0.020 | 0.004 | 0.372 (0.369 to 0.375) | 0.38 | 549, 522, 492 |
 
 About 0.004 of the spare share is the forecast: routers see a stream for 1.2% longer than its replica does, so it is 501 where 495 are needed.
 Most of the loading is the successors of reclaimed replicas, which no policy avoids. The rest is loads that were cancelled.
 
-**The 0.416 was not a miss.** The first three minutes hold the headroom for an unknown trend, and the first wave's surge. The model bills about 620 machines then, which is 0.417.
+**The 0.416 was not a miss.** The first three minutes hold the headroom for an unknown trend, and the first wave's surge. The model billed 590 to 640 machines then, or 0.40 to 0.43.
 
 **The 54 moves were a bug.** While the first fleet started, two agents closed their links and did not dial again within 1.75 s. Both machines ran to the end.
 The policy was told of two reclaims in two regions, took their zones for young and the fleet for one in a storm, and moved out of those zones.
@@ -38,6 +38,8 @@ The moves' surplus also covered the real wave's first notices. That is why nothi
 | A first fleet has 4% more until the traffic shows whether it depends on caches. | *agents* has 602 ready at the ramp's top and not 584, at the same scored cost. *peak* costs 0.0006 more. |
 | Conversations get an affinity reserve of about 4% of the demand. It counts towards a storm's surge, which no longer grows with the cache. | *agents*' least ready count rises from 546 to 554, and its cost from 0.408 to 0.414. Before any change they were 547 and 0.409. |
 | Warming caches no longer take the first forecast below `initial_replicas`. | It fell to 462 of 495 for about 20 s. |
+| The forecast also falls at once if warm caches leave the streams as the limit. | After a ramp of 80 s on cold caches, the forecast at 180 s is 537 and not 1,204, for a lasting demand of 500. Live runs of that ramp had cost 1.21. |
+| After a ramp from below `initial_replicas`, the growth in the first load time is at most the excess over it. | If streams last 3% longer than rated, the forecast peaks at 531 to 537 and not at 600 to 618, for a demand of 510. |
 
 Only the first fleet can help at the ramp's top, because a launch at the first measurement is ready at 400 s.
 
@@ -59,11 +61,13 @@ A turn that finds its replica full misses the cache, so a fleet that is 3% above
 | A larger factor per lost replica (1.45 and 1.57) instead of the reserve | It also multiplies the headroom that a wave adds for a few minutes, so more loads were cancelled. At 1.45, *agents* cost 0.413 with the earlier mean of 578 ready, and *agents-mixed* had 6 fewer ready at the same cost. |
 | A prior on that factor instead of a fixed 4% | It multiplies the forecast's error too. The first fleet had 619 replicas, and small fleets in few zones grew by several machines. |
 | Counting the overflow endpoint at that factor, since it also prefills | *agents-mixed* fell to 485 ready. |
+| Raising the early buckets to the first one above `initial_replicas`, to remove the step | It helped in half of the seeds at 3%, and in none at 6%. |
 | Waiting for the market to confirm every loss | A wave without notices would reach the policy up to 10 s later. |
 
 ## What remains
 
 - In one of 12 seeds, rate noise looks like a trend, and the forecast reaches 557 for two minutes. That costs 0.003.
+- On cold caches, the first forecast at 40 s still buys for the cold share, because four samples show no warm-up. Those loads are cancelled by about 150 s.
 - *agents-mixed* runs near 500 ready after its largest wave. Its live overflow will cost more than the model's.
 - A live run at a tenth collapsed on a host that was 95% busy. The cached share stayed at 0.70, and the fleet grew to 110 machines, a third on demand.
   The policy cannot tell such misses from those that more replicas would end, unless the routers report saturation.
