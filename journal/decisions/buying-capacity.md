@@ -134,7 +134,9 @@ Three whole weeks had not shown this, because a week's cost varies by 0.0001 bet
 | Paired seeds | 0.3.0 | Now |
 | --- | --- | --- |
 | ample, 5 seeds | 0.41862/68.4 | 0.41862/68.7 |
-TIGHT
+| tight, 15 seeds | 0.41158/93.4 | 0.41161/94.3 |
+
+The paired differences on *tight* are 0.00003 ± 0.00003 and 0.9 ± 0.7 (one standard error). Seeds 0 to 4 leave 90 to 96 unserved. The worst of the 15 leaves 101, against 100 for 0.3.0.
 
 With overflow, five seeds give 0.3681/46 to 53 on *ample*, and 0.3623/33 to 40 on *tight*.
 

@@ -54,6 +54,11 @@ The affinity reserve comes from `benchmarks.goodput` at a tenth of the fleet, wi
 
 A turn that finds its replica full misses the cache, so a fleet that is 3% above its streams is already short. The existing factor of 1.24 on each lost replica counts the prefill of moved conversations.
 
+## Live
+
+One valid run of *agents* at a tenth, cut to 480 s, cost 0.429, where 0.46 is allowed at that size. It started 62 machines, added 2 in the ramp and 5 for lost ones, and retired none.
+The full scale and *agents-mixed* were not run with these changes.
+
 ## What failed
 
 | Attempt | Result |

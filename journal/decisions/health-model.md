@@ -96,7 +96,7 @@ One rule for the floor and the demand of a cancelled load failed two tests: the 
 
 That does not prove that no shorter model exists. But one of 664 lines would have to produce all these outcomes from fewer rules, and none was found.
 
-On real processes, after this pass, the same 43 reproductions passed once each, at a load average of about 100.
+On real processes, after this pass, the same 43 reproductions passed once each, at a load average of about 100. So did random faults with three new seeds.
 
 ## Mistakes on the way
 
