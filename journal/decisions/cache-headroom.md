@@ -56,8 +56,8 @@ A turn that finds its replica full misses the cache, so a fleet that is 3% above
 
 ## Live
 
-One valid run of *agents* at a tenth, cut to 480 s, cost 0.429, where 0.46 is allowed at that size. It started 62 machines, added 2 in the ramp and 5 for lost ones, and retired none.
-The full scale and *agents-mixed* were not run with these changes.
+One valid run of *agents* at a tenth, cut to 420 s with two waves and 60 s scored, cost 0.429, where 0.46 is allowed at that size. It started 62 machines, added 2 in the ramp and 5 for lost ones, and retired none.
+It missed the limit on bad requests, and broke a promise. The full scale and *agents-mixed* were not run with these changes.
 
 ## What failed
 
