@@ -20,6 +20,23 @@ probes. llama.cpp 9222 ran in Q8_0, whose wording varies with the batch.
 The four under `ernie45` were cuts inside a call, which lost the newlines before it. The sweep counts that as other wording, because it trusts the server's parser.
 Nothing changed for llama.cpp's continuations, so its two rows differ only by the batches.
 
+## The sweep again
+
+We repeated it after the counting request, the allowlist of fields and [the four states](../decisions/progress-states.md), with the same models. Each server had three threads, and a proxy cached the probes' replies.
+
+| Engine and parsers | Cuts | Resumed | Identical | Other text | Flagged as wrong |
+| --- | --- | --- | --- | --- | --- |
+| llama.cpp | 90 | 90 | 78 | 12 | 0 |
+| vLLM, `hermes` and `qwen3` | 63 | 63 | 63 | 0 | 0 |
+| vLLM, `ernie45` and `qwen3` | 63 | 63 | 63 | 0 | 0 |
+
+All 12 with other text are in the two kinds of answer that reason. Each was the prefix that the server was given, followed by what it then generated.
+
+Without the proxy, vLLM's probes took over 300 s on these cores, and the service never became healthy. One `ernie45` sweep stopped when its starved engine was judged hung, so the sweep now rates its replicas at 0.01 tokens/s.
+
+The 22 scripts on engines and APIs ran too, at a load of 80 to 150, and 20 passed. apis-5 found no engine generating, and apis-3's prompt was moved once. Both passed on five reserved cores.
+Side by side under such load, the old and the new progress meter both moved that prompt, after 119 s.
+
 ## Every cut of two short functions
 
 The agent's adapter alone, on vLLM with SmolLM2-135M in float32 and a declared tool. At temperature 0 a replay hides a refused continuation, so the cost shows at 0.8.
