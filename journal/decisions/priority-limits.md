@@ -102,7 +102,7 @@ The two cancellations would cost less on an engine that keeps the finished block
 
 The goal was 23 tuning constants, and it is missed. Named numeric constants in `router/balancing`, the load views, fairness, `agent/admission` and `protocol/bounds.py` fell from 57 to 45.
 The earlier count of 53 did not list its files. Nine belong to cells, and six bound memory. Numbers inside functions rose from 59 to 77, mostly as multiples of the short queue and of a batch.
-So there are fewer mechanisms, but hardly fewer numbers.
+So there are fewer mechanisms, but hardly fewer numbers. Data residency has since added two named constants, and [the rules for slow processes](slow-processes.md) one.
 
 ## A live overload
 

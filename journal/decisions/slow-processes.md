@@ -51,7 +51,7 @@ These are bad requests with real prompts, on 3 to 4% of the fleet and one seed, 
 | The same for a silent replica | 4,697 |
 | A rejection that a slow process delayed is refused at once | 4,023 |
 
-The final code had 5,200 and 5,227 on two seeds, against 15,627 and 14,008 before, with the agents' ticks stalled too and the recovery counted. The bad share at the end of the stalls was 25 to 28% instead of 95%.
+All changes together had 5,200 and 5,227 on two seeds, against 15,627 and 14,008 before, with the agents' ticks stalled too and the recovery counted. The bad share at the end of the stalls was 25 to 28% instead of 95%.
 Old and new code both recover within 10 s of the end of the stalls. Pauses of half of the hosts gave 2,362 against 2,578, and a wave of 20% on 690 replicas 172 against 174.
 
 The rule for silent replicas gained nothing measurable. It is kept because it is the same rule as for a long queue, and the live run had far more silences than the model.
@@ -86,7 +86,7 @@ Its four faults within 120 s cost 324 of 296,152 scored requests, which is 1,094
 | Fault | Bad requests | Cause |
 | --- | --- | --- |
 | Two of 59 replicas lost without notice | 111 | A tool call was generated again. The checker counts 75 as unavoidable, and 39 also waited over 1 s for their prefill. |
-| | 61 | A resume waited 1 to 5 s for its prefill. About 690 resumes arrived within 2 s. |
+| | 61 | A resume waited 1 to 5 s for its prefill. The 714 resumes kept all engines 96 to 99% busy for 4 s. |
 | | 6 | Refused |
 | A router is killed | 88 | Its neighbor stalled under the reconnections, so most first tokens came after 1.6 to 3 s. Eight were refused. |
 | Two routers are throttled | 54 | They read requests 1.1 to 1.4 s late. |
@@ -95,6 +95,7 @@ Its four faults within 120 s cost 324 of 296,152 scored requests, which is 1,094
 
 **The new rules broke the promise of fast refusals ten times.** That neighbor had read requests 0.5 s late for one second, on a fleet with room, and refused those that could no longer be on time. They used to be served.
 So the rules for a late read and a late rejection now apply only once a worker's mean delay over about 5 s exceeds 150 ms. The tables above precede that change.
+With it, the first event had 3,458 bad requests and the second 4,048, against 6,999 and 15,627 before all changes. No live run has followed it.
 
 ## Costs
 

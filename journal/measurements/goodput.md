@@ -61,4 +61,17 @@ The full-scale runs preceded the changes to the rate estimate and to early hando
 The whole run had 83 per million on 600 replicas, and 382 on 560. Over half came from the loss without notice, which at that scale is 3.3% of the fleet instead of 2%. It has no tool calls and no faults of routers.
 
 A live run at full scale collapsed at the top of that ramp, once its routers ran out of CPU time. That did not reproduce with prefill 94% busy, stalling workers, pausing replicas and a surge: the bad share was 30% for 5 s, and then 3 to 8%.
-Refusals by routers, reconnections and agents that wait for a CPU are not modeled.
+[Stalled agents and workers that read requests late](../decisions/slow-processes.md) reproduced it later. The benchmark still has no reconnections or tool calls, and a worker's CPU time is free.
+
+## With the rules for slow processes
+
+A tenth of the fleet, three seeds, until 20 s after the last death and without the tail. A retry now goes to another worker.
+
+| Event | Replicas at full scale | Bad per million |
+| --- | --- | --- |
+| 20% with 30 s of notice | 710 | 70, 31, 49 |
+| | 700 | 116, 53, 72 |
+| 8% over 90 s, without notice | 580 | 46, 37, 36 |
+| | 570 | 58, 69, 77 |
+
+So the smallest fleets that held 100 on every seed are 710 and 570. Nothing below 570 was tried. The two runs at full scale did not finish, for lack of CPU time.
