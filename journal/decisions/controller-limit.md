@@ -70,7 +70,7 @@ and the next renewal waited for the reply. So a lease expired while the same lea
 **The relaunch.** The decisions took 3 s, and the rest was the wait for the store and the calls. Three changes were measured only together. Passes take a fifth of the time instead of half.
 A write that a launch waits for goes before the notices and confirmations. And a region gets 12 concurrent terminations, where 630 at once had each opened a TLS connection, just before the second lease was lost.
 
-These runs were on reserved cores, with those three changes and the second row of the lease's table. **The final lease code was not run here.** The machine was slower than for the tables above, with its other cores overloaded.
+These runs were on reserved cores, with those three changes and the second row of the lease's table. **Only one row has the final lease code.** The machine was slower than for the tables above, with its other cores overloaded.
 
 | Replicas | CPU time | Leader's cores, steady | In the wave's first 5 s | 90% relaunched | Leader changes |
 | --- | --- | --- | --- | --- | --- |
@@ -78,11 +78,13 @@ These runs were on reserved cores, with those three changes and the second row o
 | 4,900, three runs | All | **0.72, 0.72, 0.74** | Not run | | 0, 0, 0 |
 | 2,000 | Half | 0.37 | 0.50 | **11.6 s** | **1** |
 | 2,800 | Half | 0.45 | 0.50 | **15.7 s** | **1** |
+| 2,000, with the final lease code, on a faster machine | Half | 0.29 | 0.50 | **6.1 s** | 0 |
 | 2,000, with links on a second thread | Half | 0.38 | 0.59 | 6.2 s | 0 |
 | 2,800, the same | Half | 0.58 | 0.56 | 14.8 s | 2 |
 
-So the target of 0.6 core is **missed** at 4,900, and no gain in the relaunch is shown: it took 4.0 s before. With half of a core, 5 s is out of reach for one process.
-The steady load takes 0.37 of that half, and 800 launches with their handshakes take about 3 s of CPU time. Links are about half of the steady profile, passes a quarter, and the status a tenth.
+So the target of 0.6 core is **missed** at 4,900, and no gain in the relaunch is shown: it took 4.0 s before. With half of a core, no run reached 5 s.
+The one with the final code also launched 934 machines for 792 notices, where the others at 2,000 launched 811 to 829. That was not traced.
+The steady load takes up to 0.37 of that half, and 800 launches with their handshakes take about 3 s of CPU time. Links are about half of the steady profile, passes a quarter, and the status a tenth.
 
 | Rejected | Why |
 | --- | --- |
