@@ -7,9 +7,9 @@ from spotmesh.router.dispatch.key_limits import KeyLimits
 from spotmesh.router.process.worker import Worker
 from spotmesh.router.streams.usage_recorder import UsageRecorder
 
-SLICE_S = 0.34
+SLICE_S = 0.53
 """With WASHOUT_S, a whole number of neither ticks nor flush intervals, whose phases thus average out."""
-WASHOUT_S = 0.05
+WASHOUT_S = 0.21
 """The usage of one slice is still being exchanged for this long."""
 METHODS = {
     (UsageRecorder, "record_stream"): None,

@@ -79,32 +79,25 @@ def compare_slices(proxy_processes, end_time):
     """Compare each slice with accounting to the mean of its neighbours, so that the host's drift cancels."""
 
     def sample_cpu_s(at):
-        """The supervisor's other threads write the records. They lag, so all of their time counts."""
+        """Without the supervisor's other threads, which poll SQLite, and write the records 0.5 s later."""
         time.sleep(max(0.0, at - time.monotonic()))
         main_s = int(Path(f"/proc/{proxy_processes[0].pid}/schedstat").read_text().split()[0]) / 1e9
-        return (
-            time.monotonic(),
-            read_cpu_s(proxy_processes[1:]),
-            main_s,
-            read_cpu_s(proxy_processes[:1]) - main_s,
-        )
+        return time.monotonic(), read_cpu_s(proxy_processes[1:]), main_s
 
     first_index = 2 * math.ceil(time.monotonic() / SLICE_S / 2)
     indexes = range(first_index, int(end_time / SLICE_S))
     samples = numpy.array([[sample_cpu_s(i * SLICE_S + at) for at in (WASHOUT_S, SLICE_S)] for i in indexes])
     durations = samples[:, 1] - samples[:, 0]
-    loads = durations[:, 1:3] / durations[:, :1]
+    loads = durations[:, 1:] / durations[:, :1]
     costs = (loads[1:-1:2] - (loads[:-2:2] + loads[2::2]) / 2) / (base_load := loads[::2].sum(axis=1).mean())
     # Neighbouring differences share a slice, which adds a third to the variance of their mean.
     errors = 1.96 * costs.std(axis=0) * math.sqrt(4 / 3 / len(costs))
-    elapsed_s, *_, thread_s = samples[-1, 1] - samples[0, 0]
     print(
         f"# accounting, of a router at {base_load:.0%} of a core, 95% intervals over {len(costs)} slices:",
         *(
             f"{name} {cost:.2%} ± {error:.2%},"
             for name, cost, error in zip(("worker", "supervisor"), costs.mean(axis=0), errors, strict=True)
         ),
-        f"its other threads at most {2 * thread_s / elapsed_s / base_load:.2%}",
         file=sys.stderr,
     )
 

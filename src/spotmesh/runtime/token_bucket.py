@@ -23,13 +23,14 @@ class TokenBucket:
         self._token_count -= is_available
         return is_available
 
-    def borrow_token(self) -> None:
-        """Take a token even if that leaves a debt."""
-        self._token_count -= 1
+    def borrow_token(self, count: float = 1) -> None:
+        """Take tokens at the time of the last update, even if that leaves a debt."""
+        self._token_count -= count
 
-    def borrow_tokens(self, count: float, now: float) -> None:
-        """Take count tokens even if that leaves a debt. A negative count returns tokens."""
+    def borrow_tokens(self, count: float, now: float) -> float:
+        """Take count tokens even if that leaves a debt, and return the rest. count may be negative."""
         self._token_count, self._updated_at = self.get_token_count(now) - count, now
+        return self._token_count
 
     def set_rate(self, tokens_per_s: float, max_token_count: float, now: float) -> None:
         """Also discard the tokens above max_token_count."""

@@ -1,19 +1,28 @@
 """Limits per minute across workers and routers, in virtual time."""
 
+import asyncio
 import itertools
 import math
 import random
+from functools import partial
 
 import msgspec
 import pytest
 
 from spotmesh.protocol.openai import ApiKey
-from spotmesh.router.auth.allowance import SYNC_INTERVAL_S
+from spotmesh.router.auth.allowance import get_sync_interval_s
 from spotmesh.router.auth.limit_totals import LimitTotals
 from spotmesh.router.auth.rate_limiter import RateLimiter
+from spotmesh.runtime.deadline_timer import DeadlineTimer
 from tests.support.control_plane.loop import SimulatedLoop
 
 ONE_WAY_DELAY_S = 0.08
+
+
+@pytest.fixture(autouse=True)
+def reset_running_loop():
+    yield
+    asyncio._set_running_loop(None)
 
 
 def copy_message(message):
@@ -24,20 +33,19 @@ class Router:
     def __init__(self, service, worker_count):
         self.totals, self.is_alive = LimitTotals(), True
         self.workers = [RateLimiter(service.rng.random) for _ in range(worker_count)]
-        self._service, self._loop, self._is_scheduled = service, service.loop, False
+        self._service, self._loop, self._timer = service, service.loop, DeadlineTimer(self._send_changes)
         for worker in self.workers:
-            worker.schedule_report = lambda delay_s, worker=worker: self._loop.call_later(
-                delay_s, lambda: self.receive(self.totals.add_local_usages, worker.take_usages())
-            )
+            worker.schedule_report = DeadlineTimer(partial(self._receive_report, worker)).schedule_within
 
     def receive(self, add_usages, usages):
         add_usages(usages, self._loop.time())
-        if self.is_alive and not self._is_scheduled:
-            self._is_scheduled = True
-            self._loop.call_later(SYNC_INTERVAL_S, self._send_changes)
+        if self.is_alive:
+            self._timer.schedule_within(get_sync_interval_s(usages))
+
+    def _receive_report(self, worker):
+        self.receive(self.totals.add_local_usages, worker.take_usages(self._loop.time()))
 
     def _send_changes(self):
-        self._is_scheduled = False
         levels, usages = self.totals.take_changes(self._loop.time())
         for worker in self.workers:
             worker.set_levels(levels)
@@ -51,6 +59,7 @@ class Router:
 class Service:
     def __init__(self, key, router_count, worker_count):
         self.key, self.loop, self.rng = key, SimulatedLoop(1000.0), random.Random(1)
+        asyncio._set_running_loop(self.loop)
         self.routers = [Router(self, worker_count) for _ in range(router_count)]
         self.admissions = []
         """The time and the tokens of each admitted request."""
@@ -70,9 +79,7 @@ class Service:
         prompt_count, output_count = self.rng.randint(200, 600), self.rng.randint(100, 1100)
         self.admissions.append((self.loop.time(), prompt_count + output_count))
         if self.key.tokens_per_minute:
-            reserved_count = worker.reserve_tokens(
-                self.key, round(prompt_count / 0.85), math.inf, self.loop.time()
-            )
+            reserved_count = worker.reserve_tokens(self.key, round(prompt_count / 0.85), math.inf)
             difference = prompt_count + output_count - reserved_count
             self.loop.call_later(
                 output_count / 75,

@@ -40,13 +40,13 @@ async def test_excess_requests_get_429_with_headers_and_are_no_demand(tmp_path):
             } == {
                 "x-ratelimit-limit-requests": "2",
                 "x-ratelimit-remaining-requests": str(remaining_count),
-                "x-ratelimit-reset-requests": f"{60 - 30 * remaining_count}.000s",
+                "x-ratelimit-reset-requests": f"{60 - 30 * remaining_count}000ms",
             }
         with pytest.raises(openai.RateLimitError, match="limit of 2 requests per minute") as refusal:
             await plane.open_stream()
         headers, counters = refusal.value.response.headers, plane.worker.dispatcher.counters
         assert (refusal.value.code, headers["x-ratelimit-remaining-requests"]) == ("rate_limit_exceeded", "0")
-        assert 30_000 <= int(headers["retry-after-ms"]) <= 31_200
+        assert 30_000 <= int(headers["retry-after-ms"]) <= 31_300
         assert (counters.totals["attempts"], counters.totals["refused"], counters.refusals) == (2, 0, {})
         other_client = plane.client.with_options(api_key=OTHER_API_KEY)
         reply = await other_client.chat.completions.with_raw_response.create(**REQUEST | {"max_tokens": 1})

@@ -7,11 +7,26 @@ none has to be reclaimed when it dies. journal/decisions/rate-limits.md has the 
 
 import math
 
+from spotmesh.protocol.key_usage import KeyUsage
 from spotmesh.runtime.token_bucket import TokenBucket
 
-SYNC_INTERVAL_S = 0.02
-"""A process passes usage on this long after its first change."""
+SYNC_INTERVAL_S = 0.1
+URGENT_SYNC_INTERVAL_S = 0.02
+"""A process passes usage on within one of these. At the second, messages take 4% of a router's CPU time."""
+URGENT_SHARE = 0.01
 ATTEMPT_MEMORY_S = 1.0
+
+
+def is_urgent(usage: KeyUsage) -> bool:
+    """Return whether the other copies would be wrong by over URGENT_SHARE of a limit without usage."""
+    return (
+        usage.request_count > URGENT_SHARE * usage.requests_per_minute > 0
+        or usage.token_count > URGENT_SHARE * usage.tokens_per_minute > 0
+    )
+
+
+def get_sync_interval_s(usages: dict[int, KeyUsage]) -> float:
+    return URGENT_SYNC_INTERVAL_S if any(map(is_urgent, usages.values())) else SYNC_INTERVAL_S
 
 
 def _create_bucket(limit: int) -> TokenBucket:

@@ -5,23 +5,31 @@ from collections.abc import Callable
 
 from spotmesh.protocol.key_usage import KeyLevel, KeyLevels, KeyUsage
 from spotmesh.protocol.openai import ApiError, ApiKey
-from spotmesh.router.auth.allowance import ATTEMPT_MEMORY_S, SYNC_INTERVAL_S, Allowance
+from spotmesh.router.auth.allowance import (
+    ATTEMPT_MEMORY_S,
+    SYNC_INTERVAL_S,
+    URGENT_SYNC_INTERVAL_S,
+    Allowance,
+    is_urgent,
+)
 
-SYNC_DELAY_S = 0.15
+SYNC_DELAY_S = 0.25
 """About the time until usage at one router is known at the workers of a distant one."""
 INITIAL_OUTPUT_TOKENS = 256
 MEAN_WEIGHT = 0.1
 RATE_LIMIT_CODE = "rate_limit_exceeded"
 
-_HEADER_FORMATS = [
-    b"x-ratelimit-limit-%b: %%d\r\nx-ratelimit-remaining-%b: %%d\r\nx-ratelimit-reset-%b: %%.3fs\r\n"
-    % ((name,) * 3)
-    for name in (b"requests", b"tokens")
-]
+_REQUEST_HEADERS = (
+    b"x-ratelimit-limit-requests: %d\r\nx-ratelimit-remaining-requests: %d\r\n"
+    b"x-ratelimit-reset-requests: %dms\r\n"
+)
+_TOKEN_HEADERS = _REQUEST_HEADERS.replace(b"requests", b"tokens")
 
 
 class _WorkerAllowance(Allowance):
     other_attempts_per_s = measured_at = 0.0
+    request_count = token_count = 0.0
+    """The buckets' levels after the latest request, for its headers."""
     mean_prompt_tokens = 0.0
     mean_output_tokens: float = INITIAL_OUTPUT_TOKENS
 
@@ -29,7 +37,7 @@ class _WorkerAllowance(Allowance):
 class RateLimiter:
     def __init__(self, get_random: Callable[[], float]) -> None:
         self.schedule_report: Callable[[float], object] = lambda delay_s: None
-        """Asks for one call of take_usages() after delay_s."""
+        """Asks for a call of take_usages() within delay_s."""
         self._get_random = get_random
         self._allowances: dict[int, _WorkerAllowance] = {}
         self._levels: dict[int, KeyLevel] = {}
@@ -43,8 +51,10 @@ class RateLimiter:
             self._allowances = {key_id: self._allowances[key_id] for key_id in key_ids}
         self._levels.update(message.levels)
 
-    def take_usages(self) -> dict[int, KeyUsage]:
+    def take_usages(self, now: float) -> dict[int, KeyUsage]:
         usages, self._usages = self._usages, {}
+        for key_id, usage in usages.items():
+            self._allowances[key_id].add_attempts(usage.attempt_count, now)
         return usages
 
     def admit_request(self, key: ApiKey, now: float) -> ApiError | None:
@@ -54,29 +64,28 @@ class RateLimiter:
         each is admitted with the probability at which they would not.
         """
         allowance, usage = self._get_state(key, now)
+        if allowance.limits != (limits := (key.requests_per_minute, key.tokens_per_minute)):
+            allowance.set_limits(*limits, now)
+        usage.requests_per_minute, usage.tokens_per_minute = limits
         usage.attempt_count += 1
-        allowance.add_attempts(1, now)
-        request_count, token_count = (
-            allowance.requests.get_token_count(now),
-            allowance.tokens.get_token_count(now),
-        )
-        mean_token_count = max(allowance.mean_prompt_tokens + allowance.mean_output_tokens, 1.0)
-        fitting_count = min(request_count, token_count / mean_token_count + 1)
+        allowance.request_count = request_count = allowance.requests.borrow_tokens(0, now)
+        allowance.token_count = token_count = allowance.tokens.borrow_tokens(0, now)
+        fitting_count = token_count / (allowance.mean_prompt_tokens + allowance.mean_output_tokens) + 1
+        is_token_bound = fitting_count < request_count
         if request_count >= 1 and token_count > 0:
-            decay = math.exp((allowance.measured_at - now) / ATTEMPT_MEMORY_S)
-            other_count = SYNC_DELAY_S * allowance.other_attempts_per_s * decay
-            if fitting_count >= other_count or self._get_random() * other_count < fitting_count:
-                allowance.requests.borrow_tokens(1, now)
+            fitting_count = fitting_count if is_token_bound else request_count
+            if (other_count := SYNC_DELAY_S * allowance.other_attempts_per_s) > fitting_count:
+                other_count *= self._get_random() * math.exp((allowance.measured_at - now) / ATTEMPT_MEMORY_S)
+            if other_count <= fitting_count:
+                allowance.requests.borrow_token()
+                allowance.request_count -= 1
                 usage.request_count += 1
+                if is_urgent(usage):
+                    self.schedule_report(URGENT_SYNC_INTERVAL_S)
                 return None
-        name, limit = (
-            ("requests", key.requests_per_minute)
-            if request_count == fitting_count
-            else ("tokens", key.tokens_per_minute)
-        )
-        error = ApiError(
-            429, RATE_LIMIT_CODE, f"This API key has reached its limit of {limit} {name} per minute."
-        )
+        name = "tokens" if is_token_bound else "requests"
+        message = f"This API key has reached its limit of {limits[is_token_bound]} {name} per minute."
+        error = ApiError(429, RATE_LIMIT_CODE, message)
         # The retry may go to a worker that learned of the usage later.
         error.retry_delay_s = SYNC_DELAY_S + max(
             (1 - min(request_count, 1)) / allowance.requests.tokens_per_s,
@@ -84,22 +93,23 @@ class RateLimiter:
         )
         return error
 
-    def reserve_tokens(
-        self, key: ApiKey, prompt_token_count: int, max_output_count: float, now: float
-    ) -> float:
-        """Charge the prompt and an answer of the key's usual length. Return that charge."""
-        allowance, usage = self._get_state(key, now)
+    def reserve_tokens(self, key: ApiKey, prompt_token_count: int, max_output_count: float) -> float:
+        """Charge the prompt and an answer of the key's usual length, and return that charge.
+
+        Call directly after admit_request().
+        """
+        allowance, usage = self._allowances[key.id], self._usages[key.id]
         allowance.mean_prompt_tokens += MEAN_WEIGHT * (prompt_token_count - allowance.mean_prompt_tokens)
         token_count = prompt_token_count + min(max_output_count, allowance.mean_output_tokens)
-        allowance.tokens.borrow_tokens(token_count, now)
+        allowance.tokens.borrow_token(token_count)
+        allowance.token_count -= token_count
         usage.token_count += token_count
+        if is_urgent(usage):
+            self.schedule_report(URGENT_SYNC_INTERVAL_S)
         return token_count
 
     def settle_tokens(self, key: ApiKey, token_count: float, output_count: int, now: float) -> None:
         """Charge token_count, the difference from the reservation, for an answer of output_count tokens."""
-        if current := self._allowances.get(key.id):
-            # The limits may have changed since the request was admitted with key.
-            key = ApiKey(key.id, requests_per_minute=current.limits[0], tokens_per_minute=current.limits[1])
         allowance, usage = self._get_state(key, now)
         if output_count:
             allowance.mean_output_tokens += MEAN_WEIGHT * (output_count - allowance.mean_output_tokens)
@@ -110,30 +120,29 @@ class RateLimiter:
         allowance = self._allowances.get(key.id)
         return allowance.mean_output_tokens if allowance else INITIAL_OUTPUT_TOKENS
 
-    def format_headers(self, key: ApiKey, now: float) -> bytes:
-        """Call after admit_request()."""
+    def format_headers(self, key: ApiKey) -> bytes:
+        """Call directly after admit_request() or reserve_tokens()."""
         allowance, headers = self._allowances[key.id], b""
-        for template, limit, bucket in zip(
-            _HEADER_FORMATS, allowance.limits, (allowance.requests, allowance.tokens), strict=True
-        ):
-            if limit:
-                count = bucket.get_token_count(now)
-                headers += template % (limit, max(count, 0), (limit - count) * 60 / limit)
+        if limit := key.requests_per_minute:
+            count = allowance.request_count
+            headers = _REQUEST_HEADERS % (limit, count * (count > 0), (limit - count) * 60_000 / limit)
+        if limit := key.tokens_per_minute:
+            count = allowance.token_count
+            headers += _TOKEN_HEADERS % (limit, count * (count > 0), (limit - count) * 60_000 / limit)
         return headers
 
     def _get_state(self, key: ApiKey, now: float) -> tuple[_WorkerAllowance, KeyUsage]:
-        limits = key.requests_per_minute, key.tokens_per_minute
-        if (allowance := self._allowances.get(key.id)) is None:
-            allowance = self._allowances[key.id] = _WorkerAllowance(*limits)
-        if (usage := self._usages.get(key.id)) is None:
+        """Known limits stay, because key may be that of a request that was admitted before a change."""
+        if (allowance := self._allowances.get(key_id := key.id)) is None:
+            allowance = self._allowances[key_id] = _WorkerAllowance(
+                key.requests_per_minute, key.tokens_per_minute
+            )
+        if (usage := self._usages.get(key_id)) is None:
             if not self._usages:
                 self.schedule_report(SYNC_INTERVAL_S)
-            usage = self._usages[key.id] = KeyUsage(*limits)
-        if level := self._levels.pop(key.id, None):
-            _apply_level(allowance, level, usage, now)
-        if allowance.limits != limits:
-            allowance.set_limits(*limits, now)
-            usage.requests_per_minute, usage.tokens_per_minute = limits
+            usage = self._usages[key_id] = KeyUsage(*allowance.limits)
+        if key_id in self._levels:
+            _apply_level(allowance, self._levels.pop(key_id), usage, now)
         return allowance, usage
 
 

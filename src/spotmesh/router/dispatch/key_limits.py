@@ -26,22 +26,19 @@ class KeyLimits:
 
     def admit_request(self, request: HttpRequest) -> ApiError | None:
         """Call before the body is parsed, and before the request counts as demand."""
-        now = time.monotonic()
-        if error := self._limiter.admit_request(request.api_key, now):
-            request.response_headers += self._limiter.format_headers(request.api_key, now)
+        if error := self._limiter.admit_request(request.api_key, time.monotonic()):
+            request.response_headers += self._limiter.format_headers(request.api_key)
         return error
 
     def reserve_tokens(self, request: HttpRequest, completion: CompletionRequest | None) -> float:
         """Return the charge. Without completion, the body's size stands for the prompt."""
-        key, now, token_count = request.api_key, time.monotonic(), 0.0
+        key, token_count = request.api_key, 0.0
         if key.tokens_per_minute and completion:
             counts = completion.prompt_token_count, _get_max_output_count(completion)
-            token_count = self._limiter.reserve_tokens(key, *counts, now)
+            token_count = self._limiter.reserve_tokens(key, *counts)
         elif key.tokens_per_minute:
-            token_count = self._limiter.reserve_tokens(
-                key, len(request.body) // BYTES_PER_TOKEN, math.inf, now
-            )
-        request.response_headers += self._limiter.format_headers(key, now)
+            token_count = self._limiter.reserve_tokens(key, len(request.body) // BYTES_PER_TOKEN, math.inf)
+        request.response_headers += self._limiter.format_headers(key)
         return token_count
 
     def track_stream(self, stream: AccountedStream, key: ApiKey, reserved_count: float) -> None:
@@ -57,10 +54,10 @@ class KeyLimits:
 
     def _admit_continuation(self, key: ApiKey, stream: AccountedStream) -> ApiError | None:
         """A cursor that was continued before, or is old, starts new work like any request."""
-        now, request = time.monotonic(), stream.request
-        if (error := self._limiter.admit_request(key, now)) is None and key.tokens_per_minute:
+        request = stream.request
+        if (error := self._limiter.admit_request(key, time.monotonic())) is None and key.tokens_per_minute:
             counts = request.prompt_token_count, _get_max_output_count(request)
-            self.track_stream(stream, key, self._limiter.reserve_tokens(key, *counts, now))
+            self.track_stream(stream, key, self._limiter.reserve_tokens(key, *counts))
         return error
 
     def _settle_stream(self, key: ApiKey, reserved_count: float, stream: AccountedStream) -> None:

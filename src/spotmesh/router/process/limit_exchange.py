@@ -11,9 +11,10 @@ from aiohttp import web
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.key_usage import KeyLevels, KeyUsage, KeyUsages
-from spotmesh.router.auth.allowance import SYNC_INTERVAL_S
+from spotmesh.router.auth.allowance import URGENT_SYNC_INTERVAL_S, get_sync_interval_s
 from spotmesh.router.auth.limit_totals import LimitTotals
 from spotmesh.runtime.admin import AdminError, open_admin_socket
+from spotmesh.runtime.deadline_timer import DeadlineTimer
 
 KEY_USAGE_PATH = "/key-usage"
 RETRY_INTERVAL_S = 0.5
@@ -35,14 +36,14 @@ class LimitExchange:
         self._peer_addresses = {router.admin_address for router in config.routers.values()} - {own_address}
         self._send_to_workers = send_to_workers
         self._queues: set[asyncio.Queue[bytes]] = set()
-        self._timer: asyncio.TimerHandle | None = None
+        self._timer = DeadlineTimer(self._send_changes)
 
     def build_snapshot(self) -> KeyLevels:
         return self._totals.build_snapshot(time.monotonic())
 
     def add_worker_usages(self, usages: dict[int, KeyUsage]) -> None:
         self._totals.add_local_usages(usages, time.monotonic())
-        self._schedule_changes()
+        self._timer.schedule_within(get_sync_interval_s(usages))
 
     async def serve_peer(self, request: web.Request) -> web.WebSocketResponse:
         socket = web.WebSocketResponse(heartbeat=HEARTBEAT_INTERVAL_S, max_msg_size=0)
@@ -51,9 +52,10 @@ class LimitExchange:
             if frame.type is aiohttp.WSMsgType.BINARY:
                 if isinstance(message := _DECODER.decode(frame.data), KeyUsages):
                     self._totals.add_usages(message.usages, time.monotonic())
+                    self._timer.schedule_within(get_sync_interval_s(message.usages))
                 else:
                     self._totals.merge_levels(message.levels, time.monotonic())
-                self._schedule_changes()
+                    self._timer.schedule_within(URGENT_SYNC_INTERVAL_S)
         return socket
 
     async def run(self, found_rate_limit: asyncio.Event) -> None:
@@ -77,7 +79,7 @@ class LimitExchange:
 
     async def _feed_peer(self, socket: aiohttp.ClientWebSocketResponse) -> None:
         """Begin with a snapshot, for a peer that has restarted or has missed messages."""
-        self._send_changes()
+        self._timer.run_if_scheduled()
         queue: asyncio.Queue[bytes] = asyncio.Queue(MAX_QUEUED_MESSAGES)
         queue.put_nowait(msgspec.msgpack.encode(self.build_snapshot()))
         self._queues.add(queue)
@@ -96,15 +98,7 @@ class LimitExchange:
             self._queues.discard(queue)
             sender.cancel()
 
-    def _schedule_changes(self) -> None:
-        if self._timer is None:
-            self._timer = asyncio.get_running_loop().call_later(SYNC_INTERVAL_S, self._send_changes)
-
     def _send_changes(self) -> None:
-        if self._timer is None:
-            return
-        self._timer.cancel()
-        self._timer = None
         levels, usages = self._totals.take_changes(time.monotonic())
         self._send_to_workers(levels)
         if usages.usages and self._queues:

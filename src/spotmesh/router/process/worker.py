@@ -43,6 +43,7 @@ from spotmesh.router.telemetry.messages import (
 )
 from spotmesh.router.telemetry.usage_buffer import create_buffer
 from spotmesh.runtime.credentials import load_credentials, read_secrets
+from spotmesh.runtime.deadline_timer import DeadlineTimer
 from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory, run_process
 from spotmesh.runtime.reload import reload_certificates
@@ -68,7 +69,7 @@ class _SupervisorLink(Link[SupervisorMessage]):
     def __init__(self, config: ServiceConfig, api: Api, subset: LinkSubset, limiter: RateLimiter) -> None:
         super().__init__()
         self._limiter = limiter
-        limiter.schedule_report = self._schedule_usages
+        limiter.schedule_report = DeadlineTimer(self._send_usages).schedule_within
         self._config = config
         self._api = api
         self._subset = subset
@@ -94,10 +95,8 @@ class _SupervisorLink(Link[SupervisorMessage]):
             self.has_directory = True
             self._subset.apply_update(message)
 
-    def _schedule_usages(self, delay_s: float) -> None:
-        asyncio.get_running_loop().call_later(
-            delay_s, lambda: self.send(KeyUsages(self._limiter.take_usages()))
-        )
+    def _send_usages(self) -> None:
+        self.send(KeyUsages(self._limiter.take_usages(time.monotonic())))
 
 
 class Worker:
