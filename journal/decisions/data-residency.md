@@ -78,3 +78,5 @@ Offline, for an hour: 500 replicas of demand in 12 regions, a third of it limite
 | Keeps its headroom inside too | 0 | 0.434 | 210 |
 
 The first live run of `examples/short/residency.yaml` had no bad request among 26,599, and no leak. It was invalid, because the host lost 22% of its CPU time.
+The second was valid, with 0.1% steal time. No request was bad or refused, and all 9,017 limited prompts in the engines' logs were in Europe. The wave took 2 of about 30 machines, without a notice.
+With 26,599 requests, no bad one bounds the rate at about 110 per million (95%).

@@ -23,7 +23,7 @@ A connection begins with the sender's levels, so a restarted router does not gra
 ## Random admission near zero
 
 With copies alone, every worker sees the same refilled token and spends it, and the key then waits out the debt. So a worker that expects more attempts elsewhere
-within 150 ms than the remainder admits with the probability at which they fit. This is the global random drop of Raghavan et al., "Cloud Control with Distributed Rate Limiting" (2007).
+within 250 ms than the remainder admits with the probability at which they fit. This is the global random drop of Raghavan et al., "Cloud Control with Distributed Rate Limiting" (2007).
 
 Usage over the limit, in every window of a minute from 90 s to 240 s. Virtual time, 80 ms between routers, one seed. Requests have 1,000 tokens on average.
 
@@ -37,13 +37,16 @@ Usage over the limit, in every window of a minute from 90 s to 240 s. Virtual ti
 | 300,000 tokens | 50 | 32 | 0.97 to 1.01 | 0.98 to 1.01 |
 | 1,000,000 tokens | 500 | 192 | 0.97 to 1.04 | 0.99 to 1.00 |
 
+That table is from messages every 20 ms. With the final intervals, the last column stays within 0.97 to 1.04.
+
 The first minute has 2.00 to 2.05 times the limit: the full bucket and its refill. A sliding window would not, but it serves a flooding key in bursts once a minute, which the policy would buy machines for.
 A smaller bucket would refuse clients that stay below their limit in every minute.
 
-On real processes, `test_usage_under_faults.py` admitted 81 of an allowed 82.3 while the leader and both routers were killed in turn.
+On real processes, `test_usage_under_faults.py` admitted 97% to 99% of the allowance in five runs, while the leader and both routers were killed in turn.
 
 ## Details that were wrong at first
 
 - Workers were to take the lower of their own and the reported level. A refund, such as for a rejected prompt of a million tokens, would then never have reached other workers. Token levels are now replaced.
 - The other workers' rate did not decay between reports, so the first request after a burst's `Retry-After` could be refused at random.
+- Reconnects were never limited, so one cursor could start any number of answers. A continuation that needs admission now meets the limits too.
 - Refunding a request that is refused for capacity looks fair. But the bucket then stays full in a shortage, and all of the key's excess counts as demand.
