@@ -44,6 +44,21 @@ A smaller bucket would refuse clients that stay below their limit in every minut
 
 On real processes, `test_usage_under_faults.py` admitted 97% to 99% of the allowance in five runs, while the leader and both routers were killed in turn.
 
+## Cost
+
+The target was 5% of a router's CPU time, for limits and usage records together. Separate runs differ by 7%, so `benchmarks/router/alternating_router.py` switches both on and off in one router,
+and each slice of time is compared with its two neighbours. 3,125 streams of 240 tokens, one key with both limits, 60 s per run, 95% intervals.
+
+| Version | Worker | Supervisor's event loop |
+|---|---|---|
+| Messages every 20 ms, at 28% steal time | 3.4% ± 2.2%, 1.4% ± 2.5% | Not separated |
+| The same, at 2% steal time | 5.8% ± 1.3%, 5.6% ± 1.8% | 1.7%, 1.8% |
+| Every 100 ms unless a message has over 1% of a limit, and fewer calls per request | 3.8% ± 2.6%, 6.1% ± 2.8%, 4.5% ± 3.3% | 0.4%, 0.5%, 0.4% |
+
+The sum fell from 7.4% to 5.3% ± 1.7%. The thread that writes records adds about 0.4%, by an earlier timer. So the target is probably missed, by less than the interval.
+Only the supervisor's gain is resolved, and the two changes were not measured apart. The longer interval needs longer slices, which widened the intervals. The denominator leaves out the supervisor's other threads.
+Keys with under 100 requests a minute always use the short interval, so a router with many of them pays the first version's cost for messages.
+
 ## Details that were wrong at first
 
 - Workers were to take the lower of their own and the reported level. A refund, such as for a rejected prompt of a million tokens, would then never have reached other workers. Token levels are now replaced.
