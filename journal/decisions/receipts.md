@@ -44,6 +44,13 @@ A ledger server of 0.3.0 refuses the replacement, which is safe.
 
 This deleted the consent protocol, the acknowledgment, the estimate of a path's speed, and the fence around continuations.
 
+## Result and cost
+
+The tester's slow paths with callers' IDs lost 0 of 48 answers, instead of 8. Its random faults on routers, replicas and ledgers used up none of 943 IDs, and the usage records equalled the clients' totals. Each ran once.
+
+A caller's ID costs one more round trip before the marker, and one small request. In a profile on starved cores, that was about a tenth of a worker's time. No controlled comparison was made.
+A non-streaming reply crosses the network three times.
+
 ## What remains, and why no protocol removes it
 
 **A client that stops after the commit.** Take a run in which the client completes. The commit precedes the marker, or two clients could both get one.

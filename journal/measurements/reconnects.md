@@ -13,7 +13,14 @@ The targets were that every stream completes, a p99 pause under 1 s, and a work 
 | 1,637 | 2 | 0.41 s | 0.51 s | 0 of 7,221 | Yes | 1.1% |
 | 1,634 | 2 | 0.50 s | 0.64 s | 0 of 7,221 | Yes | 1.1% |
 | 1,640 | 1 | 0.73 s | 1.15 s | 16 refused, after up to 0.9 s | Yes | 0.3% |
+| 1,640, with receipts | 1, on 10 reserved cores | 0.91 s | 1.19 s | 0 of 7,221 | Yes | 6.9% |
 | 2,971 | 2 | 0.91 s | 1.18 s | 0 of 13,191 | No: generators lagged by 50 ms | 0.7% |
+
+**One survivor misses the target.** Its streams got their next token at an even 470 µs each, so the pause is its CPU time. In a profile on starved cores, no step took over a quarter of a reconnect.
+Skipping the body's parse, and batching the Attach messages, would save about 12% by that profile, where 20% are needed. Neither was built.
+
+In a larger run, 72 of the 85 late first tokens around a router's death were its own requests in prefill. Their reconnects waited at the sibling behind all others, and many timed out.
+A streaming reconnect without output is now served like a new request. Its gain was not measured.
 
 **Kills between the commit and the marker.** In a patched copy, each of six workers killed itself when it received a grant, before the marker, about every 10 s.
 There were 71 kills in 120 s, with 228 streams waiting for their commit. All 11,692 scored requests completed, so no ID was used up, and the amplification was 1.001.
@@ -56,6 +63,9 @@ and compares the text with an uninterrupted answer at temperature 0. Each case r
 | Node 20, OpenAI 6.49 and Anthropic 1.25: the same | 4 of 4, nothing generated again | Not run |
 | Codex 0.183 through `spotmesh proxy` | 1 of 1, nothing generated again | Not run |
 
+With receipts, the Python client sets its own ID. On three cores, 11 of the 13 cases passed. Codex, and Python's completions with both killed, had the right text,
+but one further move away from a slow engine, which the script counts as a failure. Both passed on five cores. Two attempts on shared cores ended without a result, because the engines were starved.
+
 An earlier run passed three cases and then failed with `invalid_cursor`: I changed the cursor's key while it ran, so its two routers had different code.
 
 ## The router's cost
@@ -85,6 +95,8 @@ The target is 1.2 times the CPU time. `python -m benchmarks.retention` runs 100 
 | Sleeping | 1 | 15.6 µs | 17.6 µs | 1.10 to 1.19 | 214 B |
 | Sleeping | 5 | 10.6 µs | 11.1 µs | 1.00 to 1.12 | 57 B |
 
+A later run, with receipts, gave 1.02 to 1.04, 1.00 to 1.02, 1.08 to 1.14 and 1.05 to 1.12 for the four rows.
+
 The benchmark first alternated its runs, with 200 answers. The same code then gave 1.09 to 1.51 in the third row, 1.00 to 1.17 in the fourth, and at most 1.10 over HTTP.
 That spread is why the runs now share a CPU. The first recorder gave 1.27 to 1.30 and 1.05 to 1.38, and at most 1.16 over HTTP.
 
@@ -92,3 +104,6 @@ That spread is why the runs now share a CPU. The first recorder gave 1.27 to 1.3
 
 `python -m tests.router.streams.reconnect_model` found no violation in 268,792, 797,218 and 39,054 states at three bounds, nor in 20,000 longer random runs.
 With acknowledgments, the same bounds have 771,240, 1,319,413 and 55,731 states, again without a violation. The model does not include claims, admission or a transport's new ID.
+
+With receipts, the model has four modes. Nine exhaustive searches of 13,000 to 4.7 million states found no violation, nor did 20,000 random runs in each of two modes.
+I stopped the rest for their time. Each mode has 400 random runs in the tests.

@@ -70,8 +70,40 @@ The next section has the causes.
 | Resuming | 0.1 | 12 reserved for this row and the next, 88% busy | No: 46 ms | 3.8, 4.2 s | 0 | 1.003 | 5.99% | `smooth_streams` |
 | Plain | 0.1 | The same | No: 44 ms | 10.6, 11.1 s | 23 | 1.005 | 5.49% | `smooth_streams` |
 
-**No valid run of the whole scenario has followed the fixes.** At a scale of 0.1 the checker attributes nearly all long gaps without a fault to the generators, and the 23 bad requests had late first tokens.
+None of the whole runs after these fixes was valid. At a scale of 0.1 the checker attributes nearly all long gaps without a fault to the generators, and the 23 bad requests had late first tokens.
 No first attempt was refused there. With resuming clients, 72 streams failed, each with an ID that another response completed.
 
 At a scale of 0.5, the first launch came 3.0 s after the loss. 351 of the 356 bad requests were late first tokens, which the checker attributes to stalled generators. Two IDs were committed just before both their router and their replica died.
 452 streams failed whose ID another response completed.
+
+## With receipts and forwarded claims
+
+The whole scenario, at `--stream-scale 0.05 --store etcd`. The two valid runs were simultaneous, with `harness.router_niceness=-10`.
+
+| Clients | Fleet scale | Reserved cores | Steal | Valid | Cost of each lost router | Bad between events | Amplification | Duplicates that failed after output | Violated |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Resuming, before both changes | 0.15 | 10 | 11% | No: generators lagged by 33 ms | 3.6, 4.4 s | 0 | 1.003 | 130 in 98,728 requests | `smooth_streams` |
+| Resuming | 0.1 | 10 | 21% | No: 42 ms | 3.6, 2.7 s | 3 | 1.001 | 4 in 65,641 | `smooth_streams` |
+| Plain | 0.1 | 10 | 23% | No: 35 ms | 11.2, 11.1 s | 0 | 1.004 | 5 in 65,641 | `smooth_streams` |
+| Resuming | 0.05 | 6 | 1.8% | Yes | 3.6, 3.7 s | 0 | 1.001 | 3 in 32,905 | None |
+| Plain | 0.05 | 6 | 1.8% | Yes | 10.9, 12.0 s | 0 | 1.004 | 2 in 32,905 | None |
+
+The valid runs meet every target but one: three streams of resuming clients began, and ended with an error. Each was a duplicate whose original completed.
+By their times, one original was a slow reader that left its receipt unread for longer than its claim lasts. One duplicate's claim missed its wait, 10 s into the partition.
+The third arrived between the original's router dying and its reconnect taking the claim. A ledger that kept a lost worker's resumable claims for a few seconds would narrow that gap. It was not built.
+
+Behind the forwarding standby, the median first token took 0.40 s instead of 0.22 s, in both runs at 0.1.
+
+### The failed link in network namespaces
+
+The store's leader and the standby are up to 200 ms apart there. "Events" are `request_in_progress` errors that came after output in the cut-off geography, of all such errors there.
+
+| Claims' verdicts | Cores | Bad first attempts | Median first token with an ID | Events |
+| --- | --- | --- | --- | --- |
+| Read in a loop | 5 reserved, 4.9% steal | 0 of 7,606 | 1.23 s, which is the wait's end | 85 of 140 |
+| Watched | Shared, with a load of 66 to 93, and 737 stalls of the client | **293** of 7,582: 290 refused for capacity in the 40 s after the cut | 1.09 s | 8 of 142 |
+| Watched | 5 reserved, 0.3% steal | 0 of 7,584 | 0.98 s | 3 of 117 |
+
+I take the refusals for a lack of CPU time, because the run on reserved cores had none. That was not verified further.
+The other seven scenarios and both single-fault scripts ran once each on shared cores, at loads of 39 to 155, and their checkers found no violation.
+At those loads, the first launch came 4.5 and 4.8 s after a power loss, and 7.2 s after a split, which misses the 5 s.
