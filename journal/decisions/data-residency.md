@@ -34,6 +34,9 @@ The first version only added an option. Reading it as an operator would mistype 
 - A mistyped second line that was meant to add the limit. The first line stayed valid. An invalid line now revokes its key.
 - `geography=europe` wrapped onto a line of its own. It has 16 characters, so it became a key, and the real key stayed unlimited. It now revokes the previous key.
 
+A fourth way was a copy that stops between a key and its option. Requiring a final newline everywhere would have broken files of 0.3.0, so it is required only once a file has had `geography=` anywhere.
+`keys add` puts that text in a first-line comment, for a router that starts on a cut copy. A hand-written file without such a comment, cut inside its first limited line, still fools a router that starts then.
+
 ## Crowding
 
 The guess was that the replicas' cost, which is steep near 100%, would push other keys out by itself. That holds for single requests, but not for conversations,

@@ -29,6 +29,8 @@ from spotmesh.router.auth.api_keys import (
 from spotmesh.router.telemetry.request_log import format_key_id
 
 KEY_SUFFIX_LENGTH = 6
+GEOGRAPHY_COMMENT = "# Some keys have geography=, so the last line counts only if it ends with a newline."
+"""It tells a router that starts on a truncated copy."""
 
 
 def generate_api_key() -> str:
@@ -101,6 +103,8 @@ def add_key(
         options.append(f"geography={','.join(geographies)}")
     key = generate_api_key()
     with _edit_lines(config.security.api_keys_file) as lines:
+        if geographies and GEOGRAPHY_COMMENT not in lines:
+            lines.insert(0, GEOGRAPHY_COMMENT)
         lines.append(" ".join([key, *options]))
     typer.echo(key)
 

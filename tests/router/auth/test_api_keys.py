@@ -9,6 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from spotmesh.cli.keys import GEOGRAPHY_COMMENT
 from spotmesh.config.base import ConfigError
 from spotmesh.router.auth import api_keys
 from spotmesh.router.auth import key_reloader as key_grants
@@ -50,6 +51,18 @@ def test_file_grants_exactly_its_valid_lines(tmp_path, content, expected_keys, e
             load_api_keys(str(path))
 
 
+def test_file_cut_at_any_byte_grants_no_limited_key_elsewhere(tmp_path):
+    line, path = f"{OLD} name=acme geography=europe\n", tmp_path / "keys"
+    path.write_text(line)
+    running = read_keys_file(str(path))
+    for size in range(len(line)):
+        path.write_text(line[:size])
+        running.reload()
+        path.write_text(f"{GEOGRAPHY_COMMENT}\n{line[:size]}")
+        keys = [*running.keys.values(), *read_keys_file(str(path)).keys.values()]
+        assert all("europe".startswith(*key.geographies) for key in keys)
+
+
 def test_flex_option_marks_only_its_key(tmp_path):
     (tmp_path / "keys").write_text(f"{OLD}\n{NEW} flex # batch jobs\n")
     standard, flex = load_api_keys(str(tmp_path / "keys")).values()
@@ -80,7 +93,7 @@ def test_invalid_group_option_grants_no_key(tmp_path, options):
     ("text", "expected_geographies"),
     [
         ("KEY geography=uk,europe flex\r\n", ("europe", "uk")),
-        ("KEY geography=europe\nKEY", ("europe",)),
+        ("KEY geography=europe\nKEY\n", ("europe",)),
         ("KEY geography=europe,uk\nKEY geography=uk,asia", ("uk",)),
         ("KEY geography=europe\nKEY geography=asia", ()),
     ],
@@ -105,7 +118,7 @@ def test_repeated_line_cannot_widen_the_geographies(tmp_path, text, expected_geo
     ],
 )
 def test_mistyped_limit_revokes_its_key(tmp_path, text):
-    (tmp_path / "keys").write_text(f"{NEW}\n" + text.replace("KEY", OLD))
+    (tmp_path / "keys").write_text(f"{NEW}\n" + text.replace("KEY", OLD) + "\n")
     keys_file = read_keys_file(str(tmp_path / "keys"))
     assert list(keys_file.keys) == [NEW.encode()] and "geography=NAME" in keys_file.errors[0]
 
@@ -192,7 +205,9 @@ def test_reload_after_any_edits_equals_a_first_read(edits, block_size):
             earlier_keys = dict(keys_file.keys)
             if (changed_secrets := keys_file.reload()) is None:
                 changed_secrets = keys_file.reload()
-            expected = read_keys_file("keys")
+            expected = KeysFile("keys")
+            expected._has_named_geography = keys_file._has_named_geography
+            expected.reload()
             assert (keys_file.keys, keys_file.errors) == (expected.keys, expected.errors)
             assert changed_secrets == {secret for secret, _ in earlier_keys.items() ^ expected.keys.items()}
 

@@ -119,6 +119,11 @@ def _parse_lines(content: bytes) -> _Lines:
     return result
 
 
+def _lacks_geography(line: bytes) -> bool:
+    words = split_line(line.decode(errors="replace"))
+    return bool(words) and not any(word.startswith("geography=") for word in words)
+
+
 def _count_lines(content: bytes) -> int:
     return len(content.decode(errors="replace").splitlines())
 
@@ -150,6 +155,7 @@ class KeysFile:
         self._path = path
         self._content = b""
         self._read_size = 0
+        self._has_named_geography = False
         self._lines = _Lines()
 
     @property
@@ -172,12 +178,22 @@ class KeysFile:
         size_change, self._read_size = abs(len(content) - self._read_size), len(content)
         if min(size_change, len(self._content) - len(content)) > _COMPARED_BLOCK_BYTES:
             return None
+        self._has_named_geography |= b"geography=" in content
+        last_line = content.rpartition(b"\n")[2]
+        # A file that was cut there may have lost that key's limit.
+        is_cut = self._has_named_geography and _lacks_geography(last_line)
+        if is_cut:
+            content = content.removesuffix(last_line)
         changed_secrets = set() if content == self._content else self._apply_content(content)
         self.errors = [
             f"{path}, line {line_number}: expected a key of {MIN_SECRET_LENGTH} or more ASCII characters "
             f"without spaces, optionally followed on the same line by {_OPTIONS_RULE}"
             for line_number in self._lines.invalid_line_numbers
         ] or ([] if self.keys else [f"{path}: {problem}"])
+        if is_cut:
+            self.errors.insert(
+                0, f"{path}: the last line is ignored until it ends with a newline; it may lack `geography=`"
+            )
         return changed_secrets
 
     def _apply_content(self, content: bytes) -> set[bytes]:
