@@ -15,7 +15,9 @@ def test_flood_of_refusals_is_bounded_counted_and_hides_no_cut_stream(caplog):
     for now in (0.0, 0.1):
         for index in range(refusal_count):
             counters.log_request("refused", "over_capacity", b"refused-%d" % index, request)
-        counters.log_request("failed", "replica_failed", b'a"b', request, replica="slot-1", elapsed_s=2.5)
+        counters.log_request(
+            "failed", "replica_failed", b'a"b', request, replica="slot-1", region="east", elapsed_s=2.5
+        )
         log.write_events(counters.events, counters.dropped_event_count, now)
         assert (counters.refusals, counters.failures) == (
             {"over_capacity": refusal_count},
@@ -30,6 +32,12 @@ def test_flood_of_refusals_is_bounded_counted_and_hides_no_cut_stream(caplog):
     assert BURST_LINES <= logged_count < 1.1 * BURST_LINES
     assert logged_count + sum(line.get("suppressed_count", 0) for line in lines) == 2 * refusal_count
     first_cut, _ = [line for line in lines if line.get("request_id") == 'a"b']
-    expected = {"router": "router-1", "replica": "slot-1", "cause": "replica_failed", "elapsed_s": 2.5}
+    expected = {
+        "router": "router-1",
+        "replica": "slot-1",
+        "region": "east",
+        "cause": "replica_failed",
+        "elapsed_s": 2.5,
+    }
     assert first_cut.items() >= (expected | {"key_id": "00001234"}).items()
     assert not any("secret" in line or "alice" in line for line in text)

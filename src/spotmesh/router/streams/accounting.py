@@ -84,6 +84,7 @@ class AccountedStream(Assignment):
             self.request_id,
             self.request,
             replica=self.slot_id,
+            region=self.region,
             elapsed_s=time.monotonic() - self.admitted_at,
             ttft_s=self._ttft_s,
         )

@@ -44,6 +44,7 @@ class Counters(msgspec.Struct):
         request: CompletionRequest | None = None,
         *,
         replica: str = "",
+        region: str = "",
         elapsed_s: float | None = None,
         ttft_s: float | None = None,
         trace_id: bytes = b"",
@@ -65,6 +66,7 @@ class Counters(msgspec.Struct):
             self.dropped_event_count += 1
             return
         event = RequestEvent(time.time(), cause, request_id, replica, elapsed_s, ttft_s, trace_id, api_key_id)
+        event.region = region
         if request is not None:
             event.trace_id, event.api_key_id = request.trace_id, request.api_key_id
             event.prompt_token_count = request.prompt_token_count

@@ -29,6 +29,7 @@ class RequestEvent(msgspec.Struct, array_like=True, gc=False):
     trace_id: bytes = b""
     api_key_id: int = 0
     prompt_token_count: int | None = None
+    region: str = ""
 
 
 def format_key_id(api_key_id: int) -> str:
@@ -71,6 +72,7 @@ class RequestLog:
             "cause": event.cause,
             "router": self._router_name,
             "replica": event.replica or None,
+            "region": event.region or None,
             "key_id": format_key_id(event.api_key_id) if event.api_key_id else None,
             "prompt_tokens": event.prompt_token_count,
             "elapsed_s": None if event.elapsed_s is None else round(event.elapsed_s, 3),
