@@ -158,15 +158,18 @@ def roll_out_revision(
     timeout_s: TimeoutOption = 7200,
 ) -> None:
     """Replace every replica with one of a new model revision, new before old and never below the floor."""
-    from spotmesh.controller.status.operation_progress import get_rollout_progress
+    from spotmesh.controller.status.operation_progress import find_suspension, get_rollout_progress
+
+    def get_progress(status: "ServiceStatus") -> "Progress":
+        if warning := find_suspension(status, revision):
+            exit_with_error(f"{warning}. It is tried again until you roll out another revision")
+        return get_rollout_progress(status, revision)
 
     config = _load_config(config_file, run_directory)
     settings = _change_settings(config, revision=revision)
     typer.echo(f"Rolling out revision {revision}. Set `revision` in the configuration to match.")
     if waits:
-        _wait_until_complete(
-            config, settings, lambda status: get_rollout_progress(status, revision), timeout_s
-        )
+        _wait_until_complete(config, settings, get_progress, timeout_s)
 
 
 def tear_down_fleet(

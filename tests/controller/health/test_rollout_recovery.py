@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from spotmesh.controller.status.operation_progress import find_suspension
 from tests.support.control_plane.world import build_config
 from tests.support.policy import POLICY_NAMES
 
@@ -77,6 +78,9 @@ def test_revision_that_crashes_after_its_load_suspends_the_rollout(start_world, 
     assert old_count == 8
     assert len(world.list_running_machines()) <= 12
     assert "the rollout is suspended" in get_warnings(world)
+    status = world.leader.get_status()
+    assert find_suspension(status, status.revision)
+    assert not find_suspension(status, "another")
 
 
 @pytest.mark.parametrize("has_failover", [False, True])

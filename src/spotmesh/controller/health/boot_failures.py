@@ -21,6 +21,7 @@ from spotmesh.protocol.slots import CAPACITY_TYPES, Offering, SlotRecord, descri
 MIN_DELAY_S = 30.0
 MAX_DELAY_S = 300.0
 MIN_REPEATED_FAILURES = 2
+SUSPENSION_WARNING = "the rollout is suspended"
 MAX_FULL_ROUNDS = 3
 BATCH_DURATION_S = 10.0
 """A success ends a streak unless its machine was launched more than this before the one that failed."""
@@ -212,7 +213,7 @@ class BootFailures:
         if revision != launch_revision and streaks:
             streak = self._streaks.get((revision, None)) or max(streaks, key=lambda item: item.failed_at)
             warnings.append(
-                f"the rollout is suspended and revision {launch_revision} is launched instead, because "
+                f"{SUSPENSION_WARNING} and revision {launch_revision} is launched instead, because "
                 f"{streak.machine_count} machines of revision {revision} failed: {streak.cause}"
             )
         return warnings

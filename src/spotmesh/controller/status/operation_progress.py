@@ -3,6 +3,7 @@
 import math
 from typing import NamedTuple
 
+from spotmesh.controller.health.boot_failures import SUSPENSION_WARNING
 from spotmesh.controller.observation.markets import MAX_LISTING_DELAY_S
 from spotmesh.controller.status.diagnosis import list_floor_reasons
 from spotmesh.protocol.status import ServiceStatus
@@ -35,6 +36,12 @@ def get_rollout_progress(status: ServiceStatus, revision: str) -> Progress:
     text = f"{current_count} of {slot_count} replicas have revision {revision}."
     notes = (f"[{item}]" for item in reasons + status.warnings)
     return Progress(current_count == slot_count and not reasons, " ".join([text, *notes]))
+
+
+def find_suspension(status: ServiceStatus, revision: str) -> str | None:
+    """Return the warning that the rollout of revision is suspended."""
+    warnings = (item for item in status.warnings if item.startswith(SUSPENSION_WARNING))
+    return next((item for item in warnings if f"of revision {revision} " in item), None)
 
 
 class TeardownVerifier:
