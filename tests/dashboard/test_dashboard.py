@@ -18,7 +18,9 @@ from spotmesh.protocol.slots import Offering
 from spotmesh.protocol.status import (
     CostStatus,
     Decision,
+    OperatorSettings,
     RegionStatus,
+    ResidentStatus,
     RouterStatus,
     ServiceStatus,
     SupplyStatus,
@@ -99,7 +101,7 @@ async def controller(tmp_path):
     (tmp_path / "token").write_text(TOKEN)
     controller = SimpleNamespace(address=reserve_address(), status=STATUS)
     history = StatusHistory()
-    for age_s in (4000, 3000, 2000, 0):
+    for age_s in (4000, 3000, 2000, 1998, 1996, 2, 0):
         health = "degraded" if age_s == 2000 else "healthy"
         history.add_status(msgspec.structs.replace(STATUS, time=time.time() - age_s, health=health))
 
@@ -149,7 +151,7 @@ async def test_every_file_requires_the_admin_token(controller, path):
 @pytest.mark.external
 async def test_page_shows_the_status(controller):
     async with open_dashboard(controller) as page:
-        figures = {"health": "healthy", "ready": "5", "load": "75%", "ttft": "8.00 s", "refusals": "25.0%"}
+        figures = {"health": "healthy", "ready": "5", "load": "75%", "ttft": "≈8.0 s", "refusals": "25.0%"}
         for element_id, text in (figures | {"cache": "90%", "cost": "15.00", "savings": "63%"}).items():
             await expect(page.locator(f"#{element_id}")).to_have_text(text)
         for state, count in {"ready": 3, "notice": 2, "loading": 3, "hung": 1, "draining": 1}.items():
@@ -160,7 +162,7 @@ async def test_page_shows_the_status(controller):
         await expect(page.locator("#regions td.number")).to_have_text(["5", "6", "3", "1,234", "15.00"])
         await expect(page.locator("#decisions li").first).to_contain_text("2 spot in east/b · replaces")
         await expect(page.locator("#ttft-detail")).to_have_text("misses the target 1.5 s")
-        await expect(page.locator("#routers .missed")).to_have_text(["25.0%", "8.00 s"])
+        await expect(page.locator("#routers .missed")).to_have_text(["25.0%", "≈8.0 s"])
         await expect(page.locator("#routers td.causes").first).to_have_text("router_overloaded 2.5/s")
         await expect(page.locator("#refusals-detail")).to_contain_text("without 1 silent router")
         await expect(page.locator("#routers .badge")).to_have_text(["silent"])
@@ -178,7 +180,7 @@ async def test_page_shows_flex_refusals(controller):
 async def test_merged_decision_shows_its_first_and_last_time(controller):
     decision = Decision(3661, "refused", "stockout", Offering("east", "a", "spot"), 5, 3723)
     controller.status = msgspec.structs.replace(STATUS, decisions=[decision])
-    async with open_dashboard(controller, timezone_id="UTC") as page:
+    async with open_dashboard(controller, timezone_id="Asia/Tokyo") as page:
         await expect(page.locator("#decisions li")).to_have_text(re.compile("1:01:01.* until 0?1:02:03"))
 
 
@@ -195,8 +197,9 @@ async def test_lost_replica_under_notice_has_one_mark(controller):
 @pytest.mark.external
 async def test_new_page_draws_the_last_hour(controller):
     async with open_dashboard(controller) as page:
-        points = await page.locator("#streams-chart polyline.demand").get_attribute("points")
-        assert len(points.split()) == 3
+        await expect(lines := page.locator("#streams-chart polyline.demand")).to_have_count(3)
+        assert [len((await line.get_attribute("points")).split()) for line in await lines.all()] == [1, 3, 2]
+        await expect(page.locator("#source")).to_contain_text("UTC")
         await expect(page.locator("#errors-chart rect.degraded")).to_have_count(1)
 
 
@@ -240,3 +243,59 @@ async def test_page_links_to_the_controllers_that_its_own_does_not_reach(control
     async with open_dashboard(controller) as page:
         await expect(page.locator("#alerts")).to_contain_text("The figures may be incomplete")
         await expect(page.locator("#alerts a")).to_have_attribute("href", "http://127.0.0.1:2")
+
+
+@pytest.mark.external
+async def test_redraw_keeps_the_selection_the_focus_and_the_scrolled_row(controller):
+    decisions = [Decision(index, "lead", f"number {index}") for index in range(60)]
+    controller.status = msgspec.structs.replace(STATUS, decisions=decisions, silent_controllers=["other"])
+    async with open_dashboard(controller) as page:
+        await (row := page.get_by_text("number 20")).scroll_into_view_if_needed()
+        await page.locator("#alerts a").focus()
+        await page.evaluate("getSelection().selectAllChildren(document.querySelector('#routers td.number'))")
+        position = await row.bounding_box()
+        controller.status = msgspec.structs.replace(
+            controller.status, decisions=[*decisions, Decision(99, "lead", "newest")], routers={}
+        )
+        await expect(page.locator("#decisions li").first).to_contain_text("newest")
+        assert (await row.bounding_box())["y"] == pytest.approx(position["y"], abs=1)
+        assert await page.evaluate("[getSelection().toString(), document.activeElement.text]") == [
+            "0",
+            "other",
+        ]
+
+
+MIN_CONTRAST = """() => {
+  const context = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
+  const getLuminance = (...colors) => {
+    for (const color of colors) (context.fillStyle = color), context.fillRect(0, 0, 1, 1);
+    const channels = [...context.getImageData(0, 0, 1, 1).data]
+      .map((each) => ((each / 255 + 0.055) / 1.055) ** 2.4);
+    return 0.2126 * channels[0] + 0.7152 * channels[1] + 0.0722 * channels[2] + 0.05;
+  };
+  return Math.min(...[...document.querySelectorAll(".badge, #alerts li")].map((element) => {
+    const { color, backgroundColor } = getComputedStyle(element);
+    const pageColor = getComputedStyle(document.body).backgroundColor;
+    const ratio = getLuminance(color) / getLuminance(pageColor, backgroundColor);
+    return Math.max(ratio, 1 / ratio);
+  }));
+}"""
+
+
+@pytest.mark.external
+@pytest.mark.parametrize("color_scheme", ["light", "dark"])
+async def test_paused_rollout_with_a_long_name_is_readable_on_a_phone(controller, color_scheme):
+    controller.status = msgspec.structs.replace(
+        STATUS,
+        revision="r" * 63,
+        replicas_by_revision={"1": 5},
+        settings=OperatorSettings(mode="paused"),
+        warnings=["no machine is launched in mode paused"],
+        residency={"europe": ResidentStatus(400, 900)},
+    )
+    options = {"viewport": {"width": 360, "height": 700}, "color_scheme": color_scheme}
+    async with open_dashboard(controller, **options) as page:
+        await expect(page.locator("#alerts li")).to_have_text([re.compile("paused"), re.compile("^Waiting")])
+        await expect(page.locator("#load-detail")).to_contain_text("only europe: 400 of 900")
+        assert await page.evaluate("document.documentElement.scrollWidth") == 360
+        assert await page.evaluate(MIN_CONTRAST) >= 4.5

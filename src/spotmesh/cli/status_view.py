@@ -64,6 +64,12 @@ def _build_overview(status: ServiceStatus) -> Table:
     table.add_row(
         "Demand", f"{offered} (capacity {traffic.capacity_streams:,}, open {traffic.open_streams:,})"
     )
+    for limit, resident in status.residency.items():
+        table.add_row(
+            "Residency",
+            f"{resident.offered_streams:,.0f} streams must stay in {limit} "
+            f"(capacity {resident.capacity_streams:,})",
+        )
     table.add_row(
         "Requests",
         f"{traffic.requests_per_s:,.1f}/s; with retries {traffic.attempts_per_s:,.1f} attempts/s, "

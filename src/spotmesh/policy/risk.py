@@ -194,6 +194,10 @@ class RiskPolicy(Planner):
             headroom = self._sizer.headroom
             target = min(math.ceil(needed) + headroom, self._max_size)
             reason = f"{source} demand of {needed:.1f} replicas, plus headroom of {headroom}"
+            if draft.now - self._preempted_at < WAVE_GAP_S:
+                reason += ", after preemptions"
+            elif draft.outdated_replicas:
+                reason += ", to replace outdated, cordoned or unhealthy replicas"
             if not draft.launch_capacity(target - held.base_units, self._base_pools, rank, reason):
                 break
             self._update_headroom(draft, forecast)

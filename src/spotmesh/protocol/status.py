@@ -140,6 +140,12 @@ class CostStatus(msgspec.Struct, frozen=True, kw_only=True):
     supplies: list[SupplyStatus] = []
 
 
+class ResidentStatus(msgspec.Struct, frozen=True):
+    offered_streams: float
+    capacity_streams: int
+    """Of the ready replicas in its geographies, which other keys use too."""
+
+
 class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     """When source is `routers` or `none`, only `routers` and `traffic` are set from needed_replicas on."""
 
@@ -172,6 +178,8 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     regions: dict[str, RegionStatus] = {}
     routers: dict[str, RouterStatus] = {}
     traffic: TrafficStatus = TrafficStatus()
+    residency: dict[str, ResidentStatus] = {}
+    """By comma-separated geographies, the demand whose API keys are limited to them."""
     ttft_target_s: float | None = None
     cost: CostStatus = CostStatus()
     decisions: list[Decision] = []

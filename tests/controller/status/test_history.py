@@ -1,12 +1,18 @@
 """What the dashboard is given: samples, decisions and replica counts."""
 
+from collections import Counter
 from unittest.mock import AsyncMock
 
 from msgspec.structs import replace
 
+from spotmesh.controller.state.decisions import DecisionLog
 from spotmesh.controller.state.keys import HISTORY_KEY_PREFIX
 from spotmesh.controller.status.history import CHUNK_COUNT, StatusHistory
-from tests.support.control_plane.world import build_config
+from spotmesh.controller.status.residency import build_resident_statuses
+from spotmesh.policy.base import Demand
+from spotmesh.protocol.slots import Offering
+from spotmesh.protocol.status import ResidentStatus
+from tests.support.control_plane.world import build_config, reclaim_region
 
 
 def list_decisions(world, action):
@@ -70,3 +76,32 @@ def test_lost_replica_under_notice_does_not_count_as_ready(start_world):
         world.run_for(2)
         region = world.leader.get_status().regions["r0"]
         assert (region.replicas_under_notice, region.ready_replicas_under_notice) == (1, expected_count)
+
+
+def test_wave_without_a_controller_is_shown_afterwards(start_world):
+    world = start_world(build_config(policy="risk"))
+    market, start_time = world.markets["r0"], world.now
+    world.restart_controllers(after_s=40)
+    for machine in (machines := list(market.machines)):
+        market.reclaim_machine(machine, 5)
+    world.run_for(110)
+    assert sum(item.count for item in list_decisions(world, "preempted")) == len(machines)
+    reclaim_region(world, "r1")
+    world.run_for(10)
+    reasons = [item.reason for item in list_decisions(world, "launch") if item.time > start_time]
+    assert any("after preemptions" in reason for reason in reasons), reasons
+
+
+def test_stockout_that_returns_is_the_latest_decision():
+    log = DecisionLog(iter([0, 60, 120]).__next__, [], Counter())
+    for action in ("refused", "launch", "refused"):
+        log.record(action, "reason", Offering("r0", "a", "spot"))
+    assert [(item.action, item.count) for item in log.decisions] == [("launch", 1), ("refused", 2)]
+
+
+def test_resident_demand_is_compared_with_the_capacity_inside():
+    config = build_config()
+    config.regions["r1"] = replace(config.regions["r1"], geography="europe")
+    demand = Demand(800, 0, {}, resident_shares={"europe,uk": 0.25})
+    statuses = build_resident_statuses(config, demand, {"r0": 700, "r1": 300})
+    assert statuses == {"europe,uk": ResidentStatus(200, 300)}

@@ -144,6 +144,10 @@ class Sweeper:
         has_failed = machine.failure is not None or machine.refusal is not None
         if record.state in ("loading", "ready") and agent is not None and not has_failed:
             self.record_loss(record)
+        elif record.state == "ready" and not has_failed and record.notice_deadline is None:
+            # The policy is not told, because it would take losses of unknown times for one wave.
+            reason = "the machine ended before it reported to this controller"
+            self._decisions.record("preempted", reason, record.offering, slot_id=record.slot_id)
         self._launcher.record_end(record, machine)
 
     def _apply_terminated_machine(self, machine: Machine) -> None:

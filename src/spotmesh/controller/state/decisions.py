@@ -49,9 +49,13 @@ class DecisionLog:
             if (decision.action, decision.offering) == (action, offering) and _is_repeat(
                 decision, reason, now
             ):
-                self.decisions[index] = Decision(
-                    decision.time, action, reason, offering, decision.count + count, now
-                )
+                merged = Decision(decision.time, action, reason, offering, decision.count + count, now)
+                if now - (decision.repeated_at or decision.time) > MERGE_GAP_S:
+                    # A refusal that returns after a while is news, so it joins the latest decisions.
+                    del self.decisions[index]
+                    self.decisions.append(merged)
+                else:
+                    self.decisions[index] = merged
                 return
         self.decisions.append(Decision(now, action, reason, offering, count))
 

@@ -16,6 +16,7 @@ from spotmesh.controller.status.cost import (
 )
 from spotmesh.controller.status.diagnosis import list_reasons, list_traffic_warnings
 from spotmesh.controller.status.rated_figures import list_figure_warnings
+from spotmesh.controller.status.residency import build_resident_statuses
 from spotmesh.protocol.slots import SlotRecord
 from spotmesh.protocol.status import Health, RegionStatus, ServiceStatus
 from spotmesh.providers.base import Machine
@@ -39,16 +40,16 @@ def build_status(
         for name in config.regions
     }
     now, demand = observer.get_time(), observer.estimator.demand
-    capacity = sum(
-        agent.capacity * config.get_capacity_units(agent.report.identity.offering.machine_type)
-        for agent in observer.registry.agents.values()
-        if agent.is_ready(now) and not observer.is_unreachable(agent.report.identity)
-    )
+    capacities: defaultdict[str, float] = defaultdict(float)
+    for agent in observer.registry.agents.values():
+        if agent.is_ready(now) and not observer.is_unreachable(identity := agent.report.identity):
+            units = agent.capacity * config.get_capacity_units(identity.offering.machine_type)
+            capacities[identity.offering.region] += units * config.replica.rated_streams
     traffic = msgspec.structs.replace(
         observer.routers.build_service_traffic(now),
         offered_streams=demand.stream_count if demand else None,
         requests_per_s=observer.estimator.requests_per_s,
-        capacity_streams=round(capacity * config.replica.rated_streams),
+        capacity_streams=round(sum(capacities.values())),
     )
     status = ServiceStatus(
         time=now,
@@ -72,6 +73,7 @@ def build_status(
         regions=regions,
         routers=observer.routers.build_router_statuses(now),
         traffic=traffic,
+        residency=build_resident_statuses(config, demand, capacities),
         ttft_target_s=config.ttft_target_s,
         cost=build_cost_status(observer, summary.needed_replicas or 0.0),
         decisions=list(summary.decisions),

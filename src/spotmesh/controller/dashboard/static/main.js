@@ -1,7 +1,7 @@
 // Polls GET /status and GET /history, and renders them.
 
 import { drawChart } from "./chart.js";
-import { createElement, formatNumber, formatPercent, formatTime, getElement, isTtftMissed } from "./elements.js";
+import { createElement, formatNumber, formatPercent, formatTime, formatTtft, getElement, isTtftMissed, setText, updateChildren } from "./elements.js";
 import { renderTables } from "./tables.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -51,7 +51,7 @@ let otherControllers = [];
 function renderHealth(health, alerts) {
   getElement("health").textContent = health;
   getElement("health").className = `badge ${health}`;
-  getElement("alerts").replaceChildren(...alerts.map(([level, ...content]) => createElement("li", level, ...content)));
+  updateChildren(getElement("alerts"), alerts.map(([level, ...content]) => createElement("li", level, ...content)));
   document.querySelector("main").classList.toggle("stale", health === "unreachable");
 }
 
@@ -66,17 +66,16 @@ function renderHeader(status) {
   if (silentLinks.length) {
     alerts.unshift(["warning", "The figures may be incomplete. This controller gets no answer from:", ...silentLinks]);
   }
-  if (status.settings.mode !== "running") alerts.push(["operator", `Launch mode: ${status.settings.mode}`]);
   const revisions = Object.entries(status.replicas_by_revision);
   if (revisions.some(([revision]) => revision !== status.revision)) {
+    const verb = status.settings.mode === "running" ? "Rolling out" : "Waiting for `spotmesh resume` to roll out";
     const counts = revisions.map(([revision, count]) => `${count} on ${revision}`).join(", ");
-    alerts.push(["operator", `Rolling out revision ${status.revision}: ${counts}`]);
+    alerts.push(["operator", `${verb} revision ${status.revision}: ${counts}`]);
   }
   renderHealth(status.health, alerts);
   document.title = `${status.service}: ${status.health} · spotmesh`;
-  getElement("service").textContent = status.service;
-  getElement("source").textContent =
-    `revision ${status.revision ?? "unknown"} · ${status.source} ${status.source_name ?? ""} · ${formatTime(status.time)}`;
+  setText("service", status.service);
+  setText("source", `revision ${status.revision ?? "unknown"} · ${status.source} ${status.source_name ?? ""} · ${formatTime(status.time)} UTC`);
 }
 
 function renderFigures(status) {
@@ -90,12 +89,15 @@ function renderFigures(status) {
     : "";
   const silentCount = Object.values(status.routers).filter((router) => router.state === "silent" && !router.is_stopped).length;
   const silentDetail = silentCount ? ` · without ${silentCount} silent router${silentCount > 1 ? "s" : ""}` : "";
+  const residentDetails = Object.entries(status.residency ?? {}).map(
+    ([limit, item]) => ` · only ${limit}: ${formatNumber(item.offered_streams)} of ${formatNumber(item.capacity_streams)}`,
+  );
   const texts = {
     ready: formatNumber(status.ready_replicas),
     "ready-detail": `target ${formatNumber(status.target_replicas)} · floor ${status.min_ready_replicas}`,
     load: formatPercent(hasLoad ? traffic.offered_streams / traffic.capacity_streams : null),
-    "load-detail": `${formatNumber(traffic.offered_streams)} of ${formatNumber(traffic.capacity_streams)} streams${flexDetail}`,
-    ttft: formatNumber(traffic.ttft_p99_s, 2, " s"),
+    "load-detail": `${formatNumber(traffic.offered_streams)} of ${formatNumber(traffic.capacity_streams)} streams${flexDetail}${residentDetails.join("")}`,
+    ttft: formatTtft(traffic.ttft_p99_s),
     "ttft-detail": `${isLate ? "misses the " : ""}target ${formatNumber(status.ttft_target_s, 1, " s")}`,
     refusals: formatPercent(traffic.refused_share, 1),
     "refusals-detail": `of ${formatNumber(traffic.attempts_per_s)} attempts/s${mainCause ? ` · ${mainCause}` : ""}${flexRefusals}${silentDetail}`,
@@ -104,7 +106,7 @@ function renderFigures(status) {
     "cost-detail": `${formatNumber(cost.on_demand_hourly_cost, 2)} on-demand`,
     savings: formatPercent(cost.savings),
   };
-  for (const [id, text] of Object.entries(texts)) getElement(id).textContent = text;
+  for (const [id, text] of Object.entries(texts)) setText(id, text);
   getElement("ready").classList.toggle("missed", status.ready_replicas < status.min_ready_replicas);
   getElement("ttft").classList.toggle("missed", isLate);
   getElement("refusals").classList.toggle("missed", traffic.refused_share > 0);

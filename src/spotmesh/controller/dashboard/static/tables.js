@@ -1,6 +1,6 @@
 // The routers, the supplies of capacity, the regions and the decisions.
 
-import { createElement, formatNumber, formatPercent, formatTime, getElement, isTtftMissed } from "./elements.js";
+import { createElement, formatNumber, formatPercent, formatTime, formatTtft, isTtftMissed, setText, updateUnlessSelected } from "./elements.js";
 
 const MAX_REPLICA_MARKS = 400;
 
@@ -12,10 +12,10 @@ function renderTable(id, columns, rows) {
     cell.dataset.label = columns[index][0];
     return cell;
   };
-  getElement(id).replaceChildren(
+  updateUnlessSelected(id, [
     createElement("thead", "", createElement("tr", "", ...headings)),
     createElement("tbody", "", ...rows.map((cells) => createElement("tr", "", ...cells.map(createCell)))),
-  );
+  ]);
 }
 
 const createNumberColumns = (...headings) => headings.map((heading) => [heading, "number"]);
@@ -34,7 +34,7 @@ function createRouterCells(name, router, ttftTargetS) {
     formatNumber(traffic.open_streams),
     formatNumber(traffic.attempts_per_s, 1),
     markIfMissed(traffic.refused_share > 0, formatPercent(traffic.refused_share, 1)),
-    markIfMissed(isTtftMissed(traffic, ttftTargetS), formatNumber(traffic.ttft_p99_s, 2, " s")),
+    markIfMissed(isTtftMissed(traffic, ttftTargetS), formatTtft(traffic.ttft_p99_s)),
     formatPercent(traffic.cache_hit_rate),
     [router.unready_reason, router.ledger_error, ...causes].filter(Boolean).join(" · "),
   ];
@@ -111,12 +111,11 @@ export function renderTables(status) {
     status.cost.supplies.map(createSupplyCells),
   );
   const priceAgeS = status.cost.price_age_s;
-  getElement("price-age").textContent =
-    priceAgeS === null ? "configured prices" : `providers' prices, up to ${formatNumber(priceAgeS, 0, " s")} old`;
+  setText("price-age", priceAgeS === null ? "configured prices" : `providers' prices, up to ${formatNumber(priceAgeS, 0, " s")} old`);
   renderTable(
     "regions",
     [["Region", ""], ["Replicas", ""], ...createNumberColumns("Ready", "Spot", "On-demand", "Streams", "Cost/h")],
     Object.entries(status.regions).map(createRegionCells),
   );
-  getElement("decisions").replaceChildren(...status.decisions.map(createDecisionItem).reverse());
+  updateUnlessSelected("decisions", status.decisions.map(createDecisionItem).reverse());
 }
