@@ -82,8 +82,7 @@ async def test_claim_deters_a_duplicate_on_the_other_side_until_its_release(
     await wait_for_claim(other_client, b"id")
 
 
-async def test_claims_of_a_stopped_standby_end(deployment, clients, monkeypatch):
-    monkeypatch.setattr("spotmesh.ledger.forwarded_claims.STANDBY_TIMEOUT_S", 0.3)
+async def test_claims_of_a_stopped_standby_end(deployment, clients):
     assert (await claim_id(clients[2], b"id"))[0] is Verdict.GRANTED
     await deployment.stop("s0-1")
     await wait_for_claim(clients[0], b"id")

@@ -89,6 +89,7 @@ class LinkPair:
         start = Start(answer.stream_id, "id", "chat", b"", Workload(1), "completion", 0)
         meter = Mock(record_start=lambda *_: SimpleNamespace(token_count=0))
         generation = ForwardedGeneration(start, self.outbox, meter, Mock())
+        answer.generation = generation
         generation.record_start(0.0)
 
         def emit_token(index):
@@ -141,6 +142,17 @@ def test_steady_streams_share_few_frames_and_get_every_flush(
     for answer in pair.answers:
         assert sum(start_s <= time_s < start_s + 1 for time_s in answer.write_times) == 15
         assert answer.get_longest_gap_s() <= FLUSH_INTERVAL_S + TOLERANCE_S
+
+
+@pytest.mark.parametrize("max_playout_s", [0.0, MAX_PLAYOUT_S])
+def test_engine_may_batch_only_after_the_second_token_and_the_ramp(create_pair, max_playout_s):
+    pair = create_pair(max_playout_s)
+    pair.add_steady_streams([0.01], token_count=90)
+    generation, start_s, values = pair.answers[0].generation, pair.loop.now + 0.011, []
+    for index in range(60):
+        pair.loop.run_until(start_s + index * TOKEN_INTERVAL_S)
+        values.append(generation.needs_single_tokens)
+    assert (values[0], values[1], values[-1]) == (True, max_playout_s > 0, False)
 
 
 @pytest.mark.parametrize("process", ["agent", "worker"])

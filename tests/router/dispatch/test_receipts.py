@@ -95,7 +95,7 @@ async def test_transport_presents_its_receipt_at_the_next_router(tmp_path, run_c
         await wait_until(lambda: verdicts)
         pair.plane.replicas[0].kill()
         pair.first.kill()
-        assert len(join_text(await fetching, is_streaming)) == len(SHORT_TEXT)
+        assert join_text(await fetching, is_streaming) == SHORT_TEXT
 
 
 async def test_receipt_hides_the_marker(tmp_path):

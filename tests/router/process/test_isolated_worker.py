@@ -86,7 +86,11 @@ async def test_answer_that_cannot_commit_completes_at_another_router(tmp_path, i
         assert [stream.state for stream in pair.first.dispatcher.streams] == [State.STREAMING]
         generation.finish()
         await exchange
-        assert not client.response.has_ended or client.get_error() == (503, "ledger_unavailable")
+        if is_isolated:
+            assert client.get_error() == (503, "ledger_unavailable")
+            assert client.response.reply.headers["x-should-retry"] == "true"
+        else:
+            assert not client.response.has_ended
         await client.run_exchange(pair.second)
         assert (client.response.is_complete, client.text, pair.count_starts()) == (True, "one two ", 1)
 

@@ -11,19 +11,22 @@ from tests.router.streams.reconnect_model import (
 )
 
 QUICK_BOUNDS = [
-    Bounds(*counts, **options) for counts in ((1, 1, 0, 1), (1, 1, 1, 0)) for options in MODES[:2]
+    Bounds(1, 1, 0, 1),
+    Bounds(1, 1, 1, 0),
+    Bounds(2, 1, 0, 1, has_receipts=False),
+    Bounds(1, 1, 1, 0, has_receipts=False),
 ]
 
 
 @pytest.mark.parametrize("bounds", QUICK_BOUNDS, ids=str)
 def test_design_has_no_violation_in_any_state(bounds):
     violation, trace, state_count = explore_all_states(bounds, "design")
-    assert (violation, trace) == ("", []) and state_count > 5000
+    assert (violation, trace) == ("", []) and state_count > 10_000
 
 
 @pytest.mark.parametrize("options", MODES, ids=str)
 def test_design_has_no_violation_in_longer_random_runs(options):
-    assert explore_random_runs(Bounds(3, 4, 2, 2, **options), "design", 400)[:2] == ("", [])
+    assert explore_random_runs(Bounds(3, 4, 2, 2, **options), "design", 1000)[:2] == ("", [])
 
 
 @pytest.mark.parametrize("variant", [name for name, violation in VARIANTS.items() if violation])
