@@ -40,8 +40,11 @@ async def test_initial_replica_figures_serve_a_prompt_of_20_kb(tmp_path):
 
 def test_several_hosts_steps_give_each_host_its_files_and_no_authority_key(tmp_path):
     (tmp_path / "deploy").symlink_to(REPOSITORY_DIRECTORY / "deploy")
-    assert "spotmesh.yaml is valid" in run_script(
-        read_commands("how-to/deployment.md", "1. Configuration and certificates"), tmp_path
-    )
+    steps = [
+        ("how-to/three-clouds.md", "Write a configuration for three clouds"),
+        ("how-to/three-clouds.md", "9. Check the file"),
+        ("how-to/deployment.md", "1. Configuration and certificates"),
+    ]
+    assert "spotmesh.yaml is valid" in run_script("".join(read_commands(*step) for step in steps), tmp_path)
     key_files = (tmp_path / "production/hosts").rglob("*.key")
     assert sorted(path.name for path in key_files) == ["node.key"] * 4 + ["server.key"]
