@@ -97,6 +97,17 @@ So did `spotmesh apply` and `spotmesh metrics-token`. A key with a limit of 2 re
 The manual's index, `how-to/profiling.md` and `how-to/litellm.md` had no finding. The tutorial and the two introductory concepts had one each.
 Most unclear sentences state an edge case in few words, often in a table's cell, with a pronoun or a number whose subject the reader had to guess.
 
+## After the corrections
+
+Commit 7b20fe36 changed 43 pages in response. The reader repeated the configuration commands in a fresh installation, but did not read all pages again. So the counts above are from before that commit.
+
+The guide for three clouds, the rate limit's command and the deployment's certificates now worked as printed. These problems remained at that commit:
+
+- The command of `how-to/residency.md` fails on the example for three clouds, whose only router is in America. The page mentions routers only after the command. It worked once a router in Europe was added.
+- The commands with `--store etcd` still did not say how to get etcd.
+- Three pages still read the key with `cat`, which works only until a second key is added.
+- `spotmesh --version` still printed 0.3.0. The manual's index now says what that release means in the pages.
+
 ## What was not checked
 
 The reader read the README and all 45 pages of `docs/`. It did not read `CONTRIBUTING.md`, `CHANGELOG.md`, the journal or the files in `deploy/`, and it did not look at the images.
