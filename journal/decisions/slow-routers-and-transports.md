@@ -50,3 +50,22 @@ The scenario's first 85 s ran once per row, at the same time, on 10 or 11 shared
 
 **I had guessed that the refusals of three routers in turn caused the difference. They did not.** With all routers at 0.12 of a core, the backlog of unread requests exceeds the transport's timeout, so most attempts end without any reply.
 And the late ends were receipts, which waited in that backlog. A connection that has just been given a receipt now skips it once.
+In one run on 8 cores, that left 2,475 late ends and 15,632 bad requests. **Transports still do worse than plain clients when all routers are that slow.**
+
+## The first second of a slowdown
+
+In a run of coding agents' traffic at a tenth of the fleet, two routers dropped to 0.3 of a core, and 53 first tokens were late. Their workers needed 0.39 of a core, and got 0.18, because they also waited for a CPU.
+One iteration of the event loop then took 250 to 400 ms. Of its 55 to 80 ms of CPU time, requests got one slice of 10 ms. The weights took 1.2 s to move the load.
+
+Two weighted routers of one worker, with 70 links and 150 turns/s each, reproduce it. One gets 0.2 of a core twice, for 4 s each. At 0.3 of a core no request was bad in any run.
+
+| Variant | Bad requests, by run | `router-slowdown.yaml`, on 8 cores: bad; long gaps without a fault |
+| --- | --- | --- |
+| **Unchanged (kept)** | 198, 61, 40 | 15,632; 0.9% |
+| The weight falls after two late ticks instead of three | 105, 168 | Not run |
+| That, and waiting requests get half of the CPU time | 22, 28, 132 | 20,027; 11% |
+| The same, only while the oldest has waited under 0.75 s | 65 | 20,066; 23% |
+| Only the half, with a budget of 150 ms of CPU time | 129, 189, 102 | 18,520; 5% |
+
+The spread between runs hides any gain, and each variant with more time for requests starved the streams in a lasting overload. None was kept.
+A worker with under half of the CPU time that it needs cannot serve a second's arrivals in time. It would have to refuse the newest requests first, while their refusal is still timely. That was not built.
