@@ -157,3 +157,20 @@ The figures include the start and the supervisor. So a request costs **1.04 to 1
 - Two runs side by side, with three cores each, starved their generators.
 - In two runs the pinned worker waited for its CPU up to 15 times as long as it ran. Linux's autogroups had given idle-priority jobs in other autogroups a full share.
   The worker refused thousands of requests, all late. **Once requests alone exceed its CPU time, a refusal saves a worker little:** three attempts cost about as much as an answer.
+
+## Shortened runs of `slow-routers.yaml`, with two workers per router
+
+Both played its first four events within 185 s, at a tenth of the fleet, on 32 shared AMD EPYC cores with pinned workers. **Both missed the target of 100 bad requests per million.** `fast_refusal` held, and `smooth_streams` broke.
+
+| Clients | Streams per worker | Steal time | Bad per million | Long gaps | Where the bad requests were |
+| --- | --- | --- | --- | --- | --- |
+| Static, four routers. **Invalid:** the generators' p99 lag was 44 ms. | 1,500 to 3,500 | 24% | 35,994 | 34% | 96% while three routers had 0.45 of a core, the busiest among them |
+| Weighted, two routers in each of two geographies. Valid. | 1,900 and 3,100 | 8% | 13,420 | 1.6% | All were refusals while one of the busier routers had 0.3 of a core. The other events cost none. |
+
+In the weighted run, the slow router's only neighbor went from 780 to 1,170 requests/s, or 4,700 streams per worker. It was not traced which of the two refused.
+
+## Why a third of a core is not smooth
+
+With 1,600 streams, a round of sends took 25 to 30 ms on those cores, and all other work 0.13 of a core. 73 to 91% of the streams had a long gap in three runs, with different poll intervals.
+Stops of 5 ms on average leave a worker 83 ms of any 250 ms, with a standard deviation of 14 ms. The other work takes 33 ms of that, so a round has a margin of under two deviations, and a stream needs it over 30 times.
+No order of the work changes that. The router must have fewer streams, so weights and transports take requests away from it. Refusing static clients would trade a long gap for a bad request.
