@@ -56,3 +56,6 @@ The test was wrong to fail for that alone. If late generators are a run's only d
 Every promise and every other assertion must still hold, and no limit, workload or seed changed. So a starved machine can still fail a test, by breaking a timing promise.
 
 My first version skipped such a run, as the audit's test does. A reviewer rejected it: the skip hid a missing Retry-After, each test's own assertions, and a crash after the report.
+
+At 84e7ed3 it passed in 1,056 s, with 1,579 s of steal time. On another machine, [one test of that commit failed](../bugs/router/haproxy-idle-close.md).
+At 4444e10 it passed in 1,050 s, beside other work: installation, lint and `make test` 328, external tests 159, untimed scenarios 185 and timed ones 377.

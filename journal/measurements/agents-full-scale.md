@@ -119,3 +119,73 @@ agents feed their engines by what they observe, and the harness is cheaper.
 
 One machine answers part of the question: a tenth of the fleet now passes the top of the ramp. But there a worker has 20 links and an agent 6, no packet crosses a network, and 18 workers cannot herd.
 The question that remains is whether 156 workers with up to 220 links each hold 25,000 turns/s through the scenario's faults. The cluster is the smallest that leaves routers and replicas about half idle: 67 hosts and 524 cores.
+
+### Result
+
+Commit 70d98d4, seed 3103, on the machines of `examples/hosts/twelve-regions.yaml`, none selected. It cost 238 core-hours. Steal time was 8% on the median host and 32% on the worst.
+
+**It is valid, ran to its end and did not collapse. It missed by far: 51,652 bad per million of 20.6 million, at a relative cost of 0.450.**
+No ID completed twice and no text was wrong. 82.5% of the prompt tokens were cached, and work amplification was 1.002.
+Both timing promises broke: 89,910 refusals were late, 224 had no Retry-After, 452,531 admitted requests waited past the target, and 22% of the streams had a long gap.
+14,630 regenerated tool calls were late, where 502 were unavoidable. Five streams failed with an error other than a duplicate's.
+
+| Clients in | Late first tokens per million | Long gaps | Their geography's replica hosts: busy, and steal time |
+| --- | --- | --- | --- |
+| Europe | 379 | 7% | 73 to 81%, and 3 to 11% |
+| Western US | 788 | 14% | 76 to 84%, and 5 to 10% |
+| Eastern US | 11,082 | 21% | 51 to 67%, and 3 to 27% |
+| Asia | 83,118 | 84% | 65 to 88%, and 7 to 32%: nothing idle |
+
+That table divides the late first tokens of answers without tool calls by all complete attempts, so it is lower than the score.
+
+### Where the time went
+
+Complete first attempts, in seconds. The limits are those of run 1, with one more local round trip for the receipt.
+
+| Phase | Limit | Typical | Slowest 1% by first token |
+| --- | --- | --- | --- |
+| In the generator | 0 | 0.002 | 0.007 |
+| Client to agent | 0.002 | 0.042 | 0.95 |
+| Agent's queue | 0 | 0.001 | 0.80 |
+| Engine's queue | 0 | 0.046 | 0.08 |
+| Prefill | 0.202 | 0.216 | 0.68 |
+| First token to client | 0.002 | 0.022 | 0.76 |
+| Generation beyond the rated speed | 0 | 0.027 | 1.40 |
+| End marker to client | 0.07 | 0.326 | 0.50 |
+| **Time to first token** | **0.21** | **0.42** | **over 2.6** |
+
+| Step of a reclaim | Count | Limit | Half | 90% | Last |
+| --- | --- | --- | --- | --- | --- |
+| Notice to a replacement's launch | 77 | One API call | 0 | 0 | 6.3 |
+| Launch to ready | 118 | The load time, about 360 | 362 | 373 | 378 |
+| A handed-over stream's pause | 10,727 | 0.21 | 0.79 | 3.4 | 17.9 |
+| A killed replica's stream's pause | 2,931 | 0.21 | 1.08 | 5.3 | 24.1 |
+
+| Role | Processes | Cores | Computing | In the kernel | Waiting for a CPU | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Router worker | 156 | 98 | 44% | 19% | 5% | 33% |
+| Replica | 653 | 137 | 19% | 2% | 37% | 42% |
+| Generator | 117 | 53 | 37% | 9% | 12% | 42% |
+| Ledger | 3 | 1.1 | 30% | 7% | 16% | 46% |
+| Controller | 3 | 0.8 | 24% | 4% | 13% | 59% |
+
+Disk waits were under 0.3% on the hosts of the stores and replicas.
+
+### Why the last ones were last
+
+- **Replicas waited for a CPU.** Agents caused 92% of the late first tokens, and Asia's three hosts had three quarters of the agents' delays. A real replica has a machine of its own, so that is the harness's limit. It excuses nothing:
+  routers kept sending work to those replicas, and moved 468,000 streams off silent links.
+- **Wrong guess:** we sized the hosts for 95 cores of replicas, from run 2, and by each geography's share of the traffic. They took 137. The policy places by price and risk: at 700 s Asia had 156 machines for 15% of the traffic, and the eastern US 154 for 35%.
+  The next run needs about 34 hosts of replicas, sized by the markets' capacity.
+- **The ledger stalled** for about 40 s from 350 s, on a host with 21% steal time. That made 86,000 ends late, which alone is 40 times the target.
+- Routers were no longer the limit. They refused 2,298 attempts for their own load, two thirds of them when the scenario throttled two routers.
+
+## Runs at a tenth
+
+On one machine of 32 cores, with 18 workers.
+
+| Commit | Conditions | Result |
+| --- | --- | --- |
+| 84e7ed3 | 20 cores, whose sibling threads other work kept busy | **Invalid.** It needed all 20 at the top of the ramp, and collapsed at 360 s. A generator ran out of descriptors at 750 s. |
+| 826759a and 84e7ed3, alternating, three runs each | A quiet machine. By my mistake the ramp took 80 s, too steep for empty caches, so prefill was short throughout. | 283,000 to 349,000 bad per million, against 221,000 and 223,000. The last run had 25% steal time, was invalid, and had 656,000. They showed that agents ignored late first tokens on a real clock. |
+| 488ae41 | Beside other work, at a higher priority. The real ramp, then a wave, a router's death, a loss without notice and two throttled routers within 120 s. Answers of at most 1,200 tokens. | Valid. No bad request in the ramp. Then 324 of 296,152, or 1,094 per million, at 0.429: 178 from the loss without notice, 88 from the router's death and 54 from the throttling. Ten refusals were late. |
