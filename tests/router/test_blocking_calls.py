@@ -9,9 +9,9 @@ import resource
 import select
 
 from spotmesh.router.streams.stream import Stream
-from tests.support.data_plane import format_request, start_data_plane
+from tests.support.data_plane import format_request, read_text, start_data_plane, wait_until
 
-REQUEST_COUNT = 10
+REQUEST_COUNT = TICK_COUNT = 10
 
 
 def get_voluntary_switch_count():
@@ -61,3 +61,19 @@ async def test_blocking_call_in_the_request_path_is_counted(tmp_path, monkeypatc
     monkeypatch.setattr(Stream, "__init__", block_and_initialize)
     async with start_data_plane(tmp_path) as plane:
         assert await count_blocking_calls(plane) >= 1
+
+
+async def test_tick_with_an_open_stream_makes_no_blocking_call(tmp_path):
+    """A request may fall between two ticks, so count_blocking_calls() does not cover them."""
+    async with start_data_plane(tmp_path) as plane, await plane.open_stream(max_tokens=30_000) as stream:
+        await read_text(stream, 3)
+        run_tick, counts = plane.worker.dispatcher.run_tick, []
+
+        def run_and_count(*arguments, **options):
+            initial_count = get_voluntary_switch_count()
+            run_tick(*arguments, **options)
+            counts.append(get_voluntary_switch_count() - initial_count)
+
+        plane.worker.dispatcher.run_tick = run_and_count
+        await wait_until(lambda: len(counts) >= TICK_COUNT)
+    assert min(counts) == 0
