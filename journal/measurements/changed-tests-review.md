@@ -134,3 +134,64 @@ The first failure below is from those runs. The others are from two runs of the 
 
 Two changes came from checkers themselves, and were read by someone else. The second independent pass raised its wait for `spotmesh apply` from 120 s to 220 s:
 the region still had machines until 169 s, so each earlier refusal was the documented one, and no promise bounds that wait. The recount of an overflow endpoint's prefix (67451bd) was read without a finding.
+
+## Third review
+
+A model reviewer that wrote none of the changes read the altered lines of the existing tests, their support code, `sim/check` and `sim/traffic`
+from 84e7ed38 to 27562548. It read the new tests with sockets or processes, and searched the others for clocks and unseeded randomness.
+No existing scenario file and no validity limit changed.
+
+### Weaker without a sufficient reason, and restored
+
+The product passed each test as it now stands.
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| The reconnect model | Its floor fell from 10,000 states to 5,000, for one case with 6,842. Each mode had 400 random runs instead of 1,000. | That case has two events, and the floor is 10,000. Each of the four modes has 1,000 runs. |
+| `test_transport_presents_its_receipt_at_the_next_router` | It compared the answer's length. The deleted test of a paused replica compared the text. | It compares the text. |
+| `test_answer_that_cannot_commit_completes_at_another_router` | Both cases accepted a cut or a 503. | An isolated router must send a retryable 503, and the other one must cut the response. |
+| `test_sleeping_engine.py` | Its fake generation decides which tokens keep their times. With a real `needs_single_tokens` that was always false, `test_playout.py` passed too. | A new test there fails with that mutation. |
+
+### Weaker for a sound reason
+
+| Change | Reason, and what is no longer caught |
+| --- | --- |
+| The tests and model variants of consent and acknowledgments are deleted | So are those mechanisms. For a caller's ID, the model's recovery is stricter: it may use no replica. It no longer checks recovery for a transport's own ID, which the transport replaces. `tests/client` tests that. No exhaustive case in the tests has a replay. |
+| Chain checker: a chain may fail without a fault | Only if its last exchange got 409, and another attempt of that ID, sent before the chain ended, has the marker. Five near misses still fail. |
+| A simulated client drops the checkpoints of a whole response before the transport parses it | Only a reconnect reads them, and a cut response keeps them. A property test requires the same judgement. |
+| The status test with a router of an earlier release is deleted | 0.3.0 sends the field that this router lacked. |
+| The harness sizes a worker for 1,600 streams instead of 3,000 | That is the documented size. The short scenarios have at most 400 streams, so this does not affect them. A large run without a hosts file's worker counts gets more workers, and cannot be compared with an earlier one. |
+
+The changes in `tests/controller` keep their assertions. `test_table.py` awaits 500 writes instead of one.
+
+### The generator
+
+- **Polling every 5 ms instead of 2** applies from 300 streams on. It can only add to a measured TTFT or schedule lag, and the validity limits are unchanged.
+  It adds an error of up to 5 ms to a gap, in either direction, so a gap of 254 ms can pass and one of 246 ms can fail. A stall is still recorded only from 20 ms on.
+- **Chunks without a token at the end of a read no longer count as a gap.** In 200,000 random sequences of arrivals, no longest gap was underestimated.
+  That assumes that each arrival has a whole chunk. A socket that is silent for 0.2 s is read anyway.
+- **Timeouts** are checked as often as before, on a list that looks 0.5 s ahead.
+
+### A blocked event loop
+
+The five older changes above have their verdicts. A blocking call of 20 ms in `Stream.write_output` fails `test_blocking_calls.py`.
+One in `Dispatcher.run_tick` did not, so that file now tests the tick too. It does not cover requests with an ID, or the worker's reports and sweeps.
+
+### Failures by chance
+
+No test failed. So few runs find only frequent failures.
+
+| Condition | Runs |
+| --- | --- |
+| The process tree stopped for half of the time, in stalls from 20 ms up to 1 to 2.5 s | The tutorial twice. Once each: receipts, key limits, residency, moved answers, forwarding, confirmations, usage under faults, affinity, election, the slot table, peer weights, the isolated worker, and the changed tests of reconnection, HAProxy and the dashboard. |
+| Two cores with two busy loops, at a host load of up to 140 | Twice: receipts, key limits, blocking calls, and 21 tests of moved answers and reconnection. Once: residency, forwarding, peer weights, the isolated worker, usage under faults, the tutorial and HAProxy's idle connection. |
+
+The reviewer's own timeout of 170 s ended four further runs, and the first one before it reached the dashboard. In one, the tutorial's script
+went on and finished after 197 s. Its limit is 240 s.
+
+Reading found two timing assumptions:
+
+| Test | Assumption | Fix |
+| --- | --- | --- |
+| `test_claims_of_a_stopped_standby_end` | The timeout was 0.3 s. A claim needs two messages within it, and a probe comes every 0.5 s, so the claim also ended if the standby ran. | It uses the real 3 s. |
+| HAProxy's idle connection | A router passed its health check at the instant of the second request. | Any reply on the same connection shows that it stayed open. The test then waits for a 200. |
