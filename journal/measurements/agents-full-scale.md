@@ -189,3 +189,4 @@ On one machine of 32 cores, with 18 workers.
 | 84e7ed3 | 20 cores, whose sibling threads other work kept busy | **Invalid.** It needed all 20 at the top of the ramp, and collapsed at 360 s. A generator ran out of descriptors at 750 s. |
 | 826759a and 84e7ed3, alternating, three runs each | A quiet machine. By my mistake the ramp took 80 s, too steep for empty caches, so prefill was short throughout. | 283,000 to 349,000 bad per million, against 221,000 and 223,000. The last run had 25% steal time, was invalid, and had 656,000. They showed that agents ignored late first tokens on a real clock. |
 | 488ae41 | Beside other work, at a higher priority. The real ramp, then a wave, a router's death, a loss without notice and two throttled routers within 120 s. Answers of at most 1,200 tokens. | Valid. No bad request in the ramp. Then 324 of 296,152, or 1,094 per million, at 0.429: 178 from the loss without notice, 88 from the router's death and 54 from the throttling. Ten refusals were late. |
+| ffa3780 | `agents-mixed.yaml`, while the hypervisor took 41 to 45% of the machine's CPU time | **Invalid,** and stopped at 600 s. No core was idle from 210 s, and 85% of the requests were bad from 360 s. Routers refused for their own load. |
