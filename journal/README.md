@@ -17,7 +17,7 @@ their time; [the manual](../docs/README.md) describes it today.
 | Why is no machine leaked or launched twice? | [Slot records](decisions/slot-lifecycle.md), [clouds without idempotency tokens](decisions/launch-fencing.md), [late refusals](decisions/asynchronous-refusals.md), [Compute Engine](decisions/gce-provider.md), [Azure](decisions/azure-provider.md) |
 | What keeps customers and replicas apart? | [A prompt cache per key](decisions/cache-isolation.md), [a credential per slot](decisions/slot-credentials.md) |
 | When is a replica replaced? | [The health model](decisions/health-model.md), and before it [health](decisions/replica-health.md) and [retirement](decisions/retirement-gate.md) |
-| How is it operated for customers? | [Usage records](decisions/usage-records.md), [data residency](decisions/data-residency.md), [limits per key](decisions/rate-limits.md), [live configuration](decisions/live-configuration.md), [rating an engine](decisions/profiler.md) |
+| How is it operated for customers? | [Usage records](decisions/usage-records.md), [data residency](decisions/data-residency.md), [limits per key](decisions/rate-limits.md), [live configuration](decisions/live-configuration.md), [canaries](decisions/canary.md), [rating an engine](decisions/profiler.md) |
 | How is it all tested? | [The cluster harness](decisions/cluster-harness.md), [traffic and the checker](decisions/traffic-and-checker.md), [the cause of a delay](decisions/delay-attribution.md), [CI](decisions/ci-duration.md) |
 
 [decisions/](decisions) has these and the smaller ones.

@@ -14,6 +14,7 @@ from spotmesh.config.security import SecurityConfig
 from spotmesh.controller.admin.api import create_history_route
 from spotmesh.controller.dashboard.routes import FILES, get_routes
 from spotmesh.controller.status.history import StatusHistory
+from spotmesh.protocol.canary import Canary
 from spotmesh.protocol.slots import Offering
 from spotmesh.protocol.status import (
     CostStatus,
@@ -299,3 +300,14 @@ async def test_paused_rollout_with_a_long_name_is_readable_on_a_phone(controller
         await expect(page.locator("#load-detail")).to_contain_text("only europe: 400 of 900")
         assert await page.evaluate("document.documentElement.scrollWidth") == 360
         assert await page.evaluate(MIN_CONTRAST) >= 4.5
+
+
+@pytest.mark.external
+async def test_page_shows_a_canary_and_no_rollout(controller):
+    settings, counts = OperatorSettings(canary=Canary("2", 0.07)), {"1": 5, "2": 2}
+    controller.status = msgspec.structs.replace(
+        STATUS, settings=settings, revision="1", replicas_by_revision=counts
+    )
+    async with open_dashboard(controller) as page:
+        await expect(page.locator("body")).to_contain_text("Canary 2 gets 7% of the conversations")
+        await expect(page.locator("body")).not_to_contain_text("Rolling out")

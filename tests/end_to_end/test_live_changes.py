@@ -1,4 +1,4 @@
-"""`spotmesh apply` and SIGHUP on a running service with etcd and TLS, under load."""
+"""`spotmesh apply`, a canary and SIGHUP on a running service with etcd and TLS, under load."""
 
 import asyncio
 import contextlib
@@ -16,6 +16,10 @@ import yaml
 
 from spotmesh.client.transport import AsyncResumingTransport
 from spotmesh.config.base import split_address
+from spotmesh.protocol.canary import Canary, TrafficSplit
+from spotmesh.protocol.openai import parse_request
+from spotmesh.router.auth.api_keys import describe_key
+from spotmesh.router.balancing.revision_groups import RevisionGroups
 from tests.support.cluster import build_command
 from tests.support.service import API_KEY, MODEL, Release, Service
 from tests.support.store_members import wait_until
@@ -57,6 +61,45 @@ async def run_command(service, document, *arguments):
     (path := service.directory / "edited.yaml").write_text(yaml.safe_dump(document))
     command = build_command(*arguments, "--config", path)
     return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+
+
+async def fetch_revisions(url, turn_count):
+    """Return the revision that answers each of 40 conversations."""
+    turns = [{"role": "assistant", "content": "Yes."}, {"role": "user", "content": "More."}] * (
+        turn_count - 1
+    )
+    concurrency = asyncio.Semaphore(10)
+
+    async def fetch_revision(index):
+        async with concurrency:
+            messages = [{"role": "user", "content": f"Topic {index}"}, *turns]
+            reply = await client.chat.completions.with_raw_response.create(
+                model=MODEL, messages=messages, max_tokens=1
+            )
+        return reply.headers["spotmesh-revision"]
+
+    async with openai.AsyncOpenAI(base_url=f"{url}/v1", api_key=API_KEY, max_retries=5) as client:
+        return await asyncio.gather(*map(fetch_revision, range(40)))
+
+
+async def wait_for_revisions(url, turn_count, expected_revisions):
+    """A router links to a new replica only after the controller has listed it."""
+
+    async def has_expected_revisions():
+        return await fetch_revisions(url, turn_count) == expected_revisions
+
+    await wait_until(has_expected_revisions, 120)
+
+
+def list_expected_revisions(canary):
+    groups, revisions = RevisionGroups(), []
+    groups.split = TrafficSplit(canary)
+    for index in range(40):
+        body = json.dumps({"model": MODEL, "messages": [{"role": "user", "content": f"Topic {index}"}]})
+        request = parse_request("chat", body.encode(), MODEL, 100, describe_key(API_KEY.encode()))
+        groups.assign_group(request)
+        revisions.append(canary.revision if request.is_canary else "1")
+    return revisions
 
 
 async def fetch_serial_number(service, address):
@@ -106,6 +149,12 @@ async def test_applied_settings_outlast_the_leader_and_a_router(tmp_path):
             )
             await wait_until(lambda: asyncio.sleep(0, "west" in regions), 120)
 
+            result = await run_command(service, document, "rollout", "2", "--traffic-share", "0.25", "--wait")
+            assert result.returncode == 0, result.stdout + result.stderr
+            expected_revisions = list_expected_revisions(Canary("2", 0.25))
+            assert 4 <= expected_revisions.count("2") <= 16
+            await wait_for_revisions(service.list_router_urls()[1], 1, expected_revisions)
+
             # These two start from the earlier file, and then are the only ones.
             for role, name in killed.items():
                 await service.start_processes(release, role, [name])
@@ -118,6 +167,15 @@ async def test_applied_settings_outlast_the_leader_and_a_router(tmp_path):
                     f"{service.list_router_urls()[0]}/v1/completions", content=b" " * 6000
                 )
             assert reply.status_code == 413
+            await wait_for_revisions(service.list_router_urls()[0], 2, expected_revisions)
+            await service.wait_for_status(
+                lambda status: status["traffic"]["by_revision"].keys() == {"1", "2"}
+            )
+            assert "canary 2 gets 25%" in (await run_command(service, document, "status")).stdout
+            metrics = await service.fetch("router", "router-1", "/metrics")
+            assert b'spotmesh_router_revision_ttft_seconds_count{revision="2"}' in metrics
+            assert (await run_command(service, document, "rollout", "1")).returncode == 0
+            await wait_for_revisions(service.list_router_urls()[0], 3, ["1"] * 40)
 
             # This time the leader takes the change, which removes a region.
             document |= {"min_regions": 1, "min_ready_replicas": 2, "policy": {"name": "on-demand"}}

@@ -3,7 +3,11 @@
 import asyncio
 from unittest.mock import Mock
 
+import msgspec
+
+from spotmesh.protocol.canary import Canary, TrafficSplit
 from spotmesh.protocol.overflow_share import OVERFLOW_SHARE_KEY
+from spotmesh.protocol.status import OperatorSettings
 from spotmesh.router.directory import Directory, ReplicaEntry
 from spotmesh.store.base import Put, StoreUnavailableError
 from spotmesh.store.factory import open_store
@@ -53,3 +57,18 @@ async def test_directory_forwards_the_overflow_share_and_ignores_one_above_1(tmp
     task.cancel()
     await asyncio.wait([task])
     await store.close()
+
+
+async def test_directory_without_the_store_copies_the_canary_from_a_controller(monkeypatch):
+    settings, updates = [OperatorSettings(canary=Canary("2", 0.05))], []
+
+    async def call_admin(address, security, path):
+        return msgspec.json.encode(settings[-1] if path == "/settings" else [ReplicaEntry("slot", "r", "")])
+
+    monkeypatch.setattr("spotmesh.runtime.admin.call_admin", call_admin)
+    monkeypatch.setattr("spotmesh.router.directory.PEER_POLL_INTERVAL_S", 0.01)
+    task = asyncio.create_task(Directory(Mock(), updates.append).follow_controller("controller", Mock()))
+    await wait_until(lambda: updates and updates[-1].split == TrafficSplit(settings[0].canary))
+    settings.append(OperatorSettings(revision="2"))
+    await wait_until(lambda: updates[-1].split == TrafficSplit())
+    task.cancel()

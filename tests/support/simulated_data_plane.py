@@ -83,12 +83,14 @@ class SimulatedDataPlane:
         self._tasks = []
         self._serial_numbers = itertools.count()
 
-    def add_replicas(self, count, kv_tokens=None, engine_spec=None, **rated_figures):
+    def add_replicas(self, count, kv_tokens=None, engine_spec=None, revision="1", **rated_figures):
         """Call before add_worker(). rated_figures replace the configured ones for these agents only."""
         replace = msgspec.structs.replace
         config = replace(self.config, replica=replace(self.config.replica, **rated_figures))
         for index in range(len(self.replicas), len(self.replicas) + count):
-            identity = MachineIdentity(f"slot-{index}", f"machine-{index}", Offering("r", "a", "spot"), "1")
+            identity = MachineIdentity(
+                f"slot-{index}", f"machine-{index}", Offering("r", "a", "spot"), revision
+            )
             engine = SleepingEngine(
                 engine_spec or config.replica,
                 self._directory / identity.slot_id,

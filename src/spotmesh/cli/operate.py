@@ -156,18 +156,40 @@ def roll_out_revision(
     run_directory: RunDirectoryOption = None,
     waits: WaitOption = False,
     timeout_s: TimeoutOption = 7200,
+    traffic_share: Annotated[
+        float | None,
+        typer.Option(
+            metavar="SHARE", help="Run it as a canary for this share of conversations, such as 0.05."
+        ),
+    ] = None,
 ) -> None:
     """Replace every replica with one of a new model revision, new before old and never below the floor."""
-    from spotmesh.controller.status.operation_progress import find_suspension, get_rollout_progress
+    from spotmesh.controller.status.operation_progress import (
+        find_suspension,
+        get_canary_progress,
+        get_rollout_progress,
+    )
 
     def get_progress(status: "ServiceStatus") -> "Progress":
         if warning := find_suspension(status, revision):
             exit_with_error(f"{warning}. It is tried again until you roll out another revision")
-        return get_rollout_progress(status, revision)
+        canary = settings.canary
+        return get_canary_progress(status, canary) if canary else get_rollout_progress(status, revision)
 
+    if traffic_share is not None and not 0 < traffic_share < 1:
+        raise ConfigError(
+            f"--traffic-share is {traffic_share:g}, and must be above 0 and below 1, such as 0.05 for 5%. "
+            "To complete a canary, omit the option. To end one, roll out the stable revision."
+        )
     config = _load_config(config_file, run_directory)
-    settings = _change_settings(config, revision=revision)
-    typer.echo(f"Rolling out revision {revision}. Set `revision` in the configuration to match.")
+    settings = _change_settings(config, revision=revision, traffic_share=traffic_share)
+    if canary := settings.canary:
+        typer.echo(
+            f"Revision {revision} gets {100 * canary.traffic_share:g}% of the conversations, once ready. "
+            f"`spotmesh rollout {revision}` completes it, and `spotmesh rollout {settings.revision}` ends it."
+        )
+    else:
+        typer.echo(f"Rolling out revision {revision}. Set `revision` in the configuration to match.")
     if waits:
         _wait_until_complete(config, settings, get_progress, timeout_s)
 

@@ -6,6 +6,7 @@ import typing
 from rich.console import Console
 from rich.table import Table
 
+from spotmesh.cli.revision_table import build_revision_table, describe_revisions
 from spotmesh.cli.supply_table import build_supply_table
 from spotmesh.protocol.slots import SlotState, describe_pool, get_capacity_source
 from spotmesh.protocol.status import Decision, RegionStatus, ServiceStatus, TrafficStatus
@@ -31,6 +32,8 @@ def print_status(status: ServiceStatus) -> None:
         console.print(f"  warning: no answer from {', '.join(status.silent_controllers)}", style="yellow")
     if status.source != "none":
         console.print(_build_overview(status))
+    if status.settings.canary:
+        console.print("", build_revision_table(status))
     if status.cost.supplies:
         console.print("", build_supply_table(status.cost.supplies))
     if status.regions:
@@ -93,10 +96,7 @@ def _build_overview(status: ServiceStatus) -> Table:
     table.add_row("Cost", f"{cost.hourly_cost:,.2f} per hour{ratio}{limit}")
     age_s = cost.price_age_s
     table.add_row("Prices", "as configured" if age_s is None else f"from providers, up to {age_s:,.0f} s old")
-    others = [
-        f"{count} on {name}" for name, count in status.replicas_by_revision.items() if name != status.revision
-    ]
-    table.add_row("Revision", f"{status.revision}" + (f" (still {', '.join(others)})" if others else ""))
+    table.add_row("Revision", describe_revisions(status))
     return table
 
 

@@ -62,6 +62,25 @@ class AgentReport(msgspec.Struct, frozen=True, tag=True):
     slot_credential: str = ""
 
 
+class RevisionCounts(msgspec.Struct):
+    """What the replicas of one revision did with standard requests."""
+
+    answer_count: int = 0
+    failure_count: int = 0
+    """Requests that ended with an error there, the engine's own 4xx errors included."""
+    resume_count: int = 0
+    """Streams that left a failed or slow replica. A resume hides that failure from the client."""
+    ttft_counts: list[int] = msgspec.field(default_factory=lambda: [0] * (len(TTFT_BUCKETS_S) + 1))
+    ttft_sum_s: float = 0.0
+
+    def add(self, other: "RevisionCounts") -> None:
+        self.answer_count += other.answer_count
+        self.failure_count += other.failure_count
+        self.resume_count += other.resume_count
+        self.ttft_counts = [sum(pair) for pair in zip(self.ttft_counts, other.ttft_counts, strict=True)]
+        self.ttft_sum_s += other.ttft_sum_s
+
+
 class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """What one router was offered in the last interval_s, about a second.
 
@@ -130,6 +149,8 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """Likewise, the parts of refused_count that found no replica, and of prompt_token_count."""
     residency_limits: list[str] = []
     """Those of all granted keys, with or without traffic."""
+    revision_counts: dict[str, RevisionCounts] = {}
+    """Only for requests that arrived while a canary ran."""
 
 
 class SlotDirective(msgspec.Struct, frozen=True, tag=True):

@@ -1,6 +1,7 @@
 """A request as the router sees it, and its errors, for OpenAI's APIs and Anthropic's Messages API."""
 
 from collections.abc import Collection
+from typing import Literal
 
 import msgspec
 
@@ -134,6 +135,12 @@ class CompletionRequest(msgspec.Struct, gc=False):
     is_sdk_retry: bool = False
     read_wait_s: float = 0.0
     """How long the request waited for its worker to read it, which counts against its TTFT target."""
+    revision_group: Literal["stable", "canary"] | None = None
+    """Set by the balancer while a canary runs. It becomes `stable` if the canary cannot take the request."""
+
+    @property
+    def is_canary(self) -> bool:
+        return self.revision_group == "canary"
 
 
 def parse_request(

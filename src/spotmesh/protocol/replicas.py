@@ -19,6 +19,7 @@ class ReplicaEntry(msgspec.Struct, frozen=True, array_like=True):
     address: str
     has_notice: bool = False
     machine_type: str = DEFAULT_MACHINE_TYPE
+    revision: str = ""
 
 
 def create_replica_entry(record: SlotRecord) -> ReplicaEntry | None:
@@ -26,4 +27,6 @@ def create_replica_entry(record: SlotRecord) -> ReplicaEntry | None:
     if record.state != "ready" or not record.address:
         return None
     offering, has_notice = record.offering, record.notice_deadline is not None
-    return ReplicaEntry(record.slot_id, offering.region, record.address, has_notice, offering.machine_type)
+    return ReplicaEntry(
+        record.slot_id, offering.region, record.address, has_notice, offering.machine_type, record.revision
+    )

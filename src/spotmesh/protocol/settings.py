@@ -8,6 +8,7 @@ import msgspec
 
 from spotmesh.protocol.status import OperatorSettings
 
+SETTINGS_KEY = "controller/settings"
 OTHER_FIELDS = "*"
 """The key in field_versions for every field without a key of its own."""
 
@@ -43,6 +44,8 @@ def merge_settings(first: OperatorSettings, second: OperatorSettings) -> Operato
             region for region in regions if region in get_newer(get_cordon_field(region)).cordoned_regions
         ),
         revision=get_newer("revision").revision,
+        canary=get_newer("revision").canary,
+        withdrawn_revisions=get_newer("revision").withdrawn_revisions,
         version=max(first.version, second.version),
         field_versions={field: get_field_version(get_newer(field), field) for field in fields},
     )

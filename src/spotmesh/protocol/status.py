@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from spotmesh.config.base import Name
+from spotmesh.protocol.canary import Canary, TrafficShare
 from spotmesh.protocol.slots import Offering, SlotState
 
 Health = Literal["healthy", "degraded"]
@@ -27,6 +28,9 @@ class OperatorSettings(msgspec.Struct, frozen=True):
     """Rises with each command, to at least its Unix time in microseconds, so it outlasts a lost store."""
     field_versions: dict[str, int] = {}
     """The version at which each field was last set. See protocol/settings.py."""
+    canary: Canary | None = None
+    withdrawn_revisions: tuple[str, ...] = ()
+    """Former canaries, whose remaining replicas get no new request. Both have the version of `revision`."""
 
 
 class SettingsChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -36,6 +40,8 @@ class SettingsChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True, om
     cordon_region: Name | None = None
     uncordon_region: Name | None = None
     revision: Name | None = None
+    traffic_share: TrafficShare | None = None
+    """Makes `revision` a canary."""
 
 
 class Decision(msgspec.Struct, frozen=True):
@@ -78,6 +84,14 @@ class RegionStatus(msgspec.Struct, frozen=True, kw_only=True):
     """When the request for that listing was sent."""
 
 
+class RevisionTraffic(msgspec.Struct, frozen=True):
+    answers_per_s: float = 0.0
+    failures_per_s: float = 0.0
+    resumes_per_s: float = 0.0
+    ttft_p50_s: float | None = None
+    ttft_p99_s: float | None = None
+
+
 class TrafficStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Measured over the last 10 s. Flex requests are only in the fields that name them."""
 
@@ -104,6 +118,8 @@ class TrafficStatus(msgspec.Struct, frozen=True, kw_only=True):
     flex_attempts_per_s: float = 0.0
     flex_refusals_per_s: float = 0.0
     reporting_routers: int = 0
+    by_revision: dict[str, RevisionTraffic] = {}
+    """Only for requests that arrived while a canary ran."""
 
 
 class RouterStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -189,6 +205,8 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The model revision of new replicas."""
     replicas_by_revision: dict[str, int] = {}
     """Open slot records by model revision."""
+    ready_replicas_by_revision: dict[str, int] = {}
+    """Those in the state `ready`."""
     replicas_by_region: dict[str, int] = {}
     """Open slot records by region, including regions that the configuration no longer has."""
     controller_urls: dict[str, str] = {}

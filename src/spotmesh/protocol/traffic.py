@@ -1,13 +1,13 @@
 """What clients got in the last few seconds, from demand reports. Routers and controllers share it. No I/O."""
 
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
 
-from spotmesh.protocol.control import TTFT_BUCKETS_S, DemandReport
-from spotmesh.protocol.status import RouterStatus, TrafficStatus
+from spotmesh.protocol.control import TTFT_BUCKETS_S, DemandReport, RevisionCounts
+from spotmesh.protocol.status import RevisionTraffic, RouterStatus, TrafficStatus
 
 WINDOW_S = 10.0
 MAX_HEALTHY_ERROR_SHARE = 0.01
@@ -79,11 +79,48 @@ def add_traffic(total: TrafficStatus, traffic: TrafficStatus) -> TrafficStatus:
     sums = {name: getattr(total, name) + getattr(traffic, name) for name in ADDITIVE_FIELDS}
     for name in ("refusals_by_cause", "failures_by_cause"):
         sums[name] = dict((Counter(getattr(total, name)) + Counter(getattr(traffic, name))).most_common())
+    sums["by_revision"] = _add_revision_rates(total.by_revision, traffic.by_revision)
     refused_share = sums["refusals_per_s"] / sums["attempts_per_s"] if sums["attempts_per_s"] else 0.0
     return msgspec.structs.replace(total, refused_share=refused_share, **sums)
 
 
+def _add_revision_rates(
+    totals: dict[str, RevisionTraffic], additions: dict[str, RevisionTraffic]
+) -> dict[str, RevisionTraffic]:
+    sums = additions | totals
+    for revision in totals.keys() & additions.keys():
+        rates = {
+            name: getattr(totals[revision], name) + getattr(additions[revision], name)
+            for name in ("answers_per_s", "failures_per_s", "resumes_per_s")
+        }
+        sums[revision] = msgspec.structs.replace(totals[revision], **rates)
+    return sums
+
+
+def _summarize_revisions(windows: Sequence[TrafficWindow]) -> dict[str, RevisionTraffic]:
+    totals: defaultdict[str, RevisionCounts] = defaultdict(RevisionCounts)
+    rates: Counter[tuple[str, str]] = Counter()
+    names = ("answer_count", "failure_count", "resume_count")
+    for window in windows:
+        for revision, counts in (
+            item for report in window.reports for item in report.revision_counts.items()
+        ):
+            totals[revision].add(counts)
+            rates.update({(revision, name): getattr(counts, name) / window.duration_s for name in names})
+    return {
+        revision: RevisionTraffic(
+            answers_per_s=rates[revision, "answer_count"],
+            failures_per_s=rates[revision, "failure_count"],
+            resumes_per_s=rates[revision, "resume_count"],
+            ttft_p50_s=_estimate_ttft_quantile(counts.ttft_counts, 0.5),
+            ttft_p99_s=_estimate_ttft_quantile(counts.ttft_counts, 0.99),
+        )
+        for revision, counts in totals.items()
+    }
+
+
 def summarize_traffic(windows: Iterable[TrafficWindow]) -> TrafficStatus:
+    windows = list(windows)
     rates: Counter[str] = Counter()
     refusal_rates: Counter[str] = Counter()
     failure_rates: Counter[str] = Counter()
@@ -124,6 +161,7 @@ def summarize_traffic(windows: Iterable[TrafficWindow]) -> TrafficStatus:
         flex_attempts_per_s=rates["flex_admitted"] + rates["flex_refused"],
         flex_refusals_per_s=rates["flex_refused"],
         reporting_routers=len({report.router_name for report in latest_reports}),
+        by_revision=_summarize_revisions(windows),
     )
 
 

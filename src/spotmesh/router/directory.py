@@ -11,10 +11,12 @@ from typing import NamedTuple
 import msgspec
 
 from spotmesh.config.security import SecurityConfig
+from spotmesh.protocol.canary import TrafficSplit
 from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY, GeographyDemand, decode_geography_demand
 from spotmesh.protocol.overflow_share import OVERFLOW_SHARE_KEY, decode_overflow_share
 from spotmesh.protocol.replicas import REPLICAS_PATH, create_replica_entry
 from spotmesh.protocol.replicas import ReplicaEntry as ReplicaEntry
+from spotmesh.protocol.settings import SETTINGS_KEY
 from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot
 from spotmesh.store.base import Store, StoreUnavailableError, get_prefix_end
 
@@ -42,6 +44,8 @@ class DirectoryUpdate(msgspec.Struct, tag=True):
     """The supervisor's CellPlanner adds it for the workers. None leaves the known plan unchanged."""
     overflow_share: float | None = None
     """None leaves the known share unchanged."""
+    split: TrafficSplit | None = None
+    """None leaves the known split unchanged."""
 
 
 async def _fetch_entries(admin_address: str, security: SecurityConfig, path: str) -> list[ReplicaEntry]:
@@ -54,6 +58,15 @@ async def _fetch_entries(admin_address: str, security: SecurityConfig, path: str
         return []
 
 
+async def _fetch_split(admin_address: str, security: SecurityConfig) -> TrafficSplit | None:
+    from spotmesh.runtime.admin import AdminError, call_admin
+
+    try:
+        return msgspec.json.decode(await call_admin(admin_address, security, "/settings"), type=TrafficSplit)
+    except (AdminError, msgspec.DecodeError):
+        return None
+
+
 class Directory:
     """The ready replicas. While the store is unavailable, the last known ones remain."""
 
@@ -63,6 +76,7 @@ class Directory:
         self.is_loaded = False
         self._demand: GeographyDemand | None = None
         self._overflow_share: float | None = None
+        self._split: TrafficSplit | None = None
         self._has_read_store = False
         self._copied_at = -math.inf
         self._store = store
@@ -74,7 +88,7 @@ class Directory:
 
     def build_snapshot(self) -> DirectoryUpdate:
         """Return what a new worker needs."""
-        return DirectoryUpdate(list(self.entries.values()), [], self._demand, None, self._overflow_share)
+        return msgspec.structs.replace(self._create_update(), added=list(self.entries.values()))
 
     async def follow_store(self) -> None:
         # No error may reach the TaskGroup: one that coincides with a cancellation would replace it.
@@ -82,6 +96,7 @@ class Directory:
             tasks.create_task(self._retry_slots())
             tasks.create_task(self._follow_value(GEOGRAPHY_DEMAND_KEY, self._set_demand))
             tasks.create_task(self._follow_value(OVERFLOW_SHARE_KEY, self._set_overflow_share))
+            tasks.create_task(self._follow_value(SETTINGS_KEY, self._set_split))
 
     async def follow_peers(self, admin_addresses: Sequence[str], security: SecurityConfig) -> None:
         """Until the store's first answer, copy the entries of all peers, since any one may be stale."""
@@ -104,6 +119,14 @@ class Directory:
                 if entries and not self.is_current:
                     self._copied_at, self._has_read_store = time.monotonic(), True
                     self._replace_entries(entries)
+                    await self._copy_split(admin_address, security)
+
+    async def _copy_split(self, admin_address: str, security: SecurityConfig) -> None:
+        """With a stale canary, most traffic would avoid the replicas of its completed rollout."""
+        split = await _fetch_split(admin_address, security)
+        if split is not None and split != self._split and not self.is_current:
+            self._split = split
+            self._on_update(self._create_update())
 
     def _replace_entries(self, entries: list[ReplicaEntry]) -> None:
         self._apply_entries(dict.fromkeys(self.entries) | {each.slot_id: each for each in entries})
@@ -153,8 +176,11 @@ class Directory:
     def _set_overflow_share(self, value: bytes) -> None:
         self._overflow_share = decode_overflow_share(value)
 
+    def _set_split(self, value: bytes) -> None:
+        self._split = msgspec.json.decode(value, type=TrafficSplit)
+
     def _create_update(self) -> DirectoryUpdate:
-        return DirectoryUpdate([], [], self._demand, None, self._overflow_share)
+        return DirectoryUpdate([], [], self._demand, None, self._overflow_share, self._split)
 
     def _apply_values(self, values: dict[str, bytes | None]) -> None:
         entries: dict[str, ReplicaEntry | None] = {}

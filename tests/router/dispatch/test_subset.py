@@ -10,6 +10,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from spotmesh.protocol.canary import Canary, TrafficSplit
 from spotmesh.protocol.openai import ApiKey
 from spotmesh.router.balancing.cells import LINK_BUDGET_PER_REPLICA, CellPlanner
 from spotmesh.router.directory import DirectoryUpdate, ReplicaEntry
@@ -32,6 +33,7 @@ class Fleet:
         self.entries = ENTRIES
         self.prefill_utilization = 0.0
         self.update_count = 60
+        self.split = None
 
     async def open_link(self, address, credentials, link):
         if address in self.dead_addresses:
@@ -48,7 +50,7 @@ class Fleet:
         dispatcher.streams = range(stream_count)
         link_subset = subset.LinkSubset(self.config, worker, None, dispatcher)
         link_subset.apply_update(
-            CellPlanner(self.config, worker[0]).add_plan(DirectoryUpdate(self.entries, []))
+            CellPlanner(self.config, worker[0]).add_plan(DirectoryUpdate(self.entries, [], split=self.split))
         )
         for _ in range(self.update_count):
             link_subset.update_links()
@@ -208,3 +210,11 @@ async def test_streams_with_a_residency_limit_add_links_in_the_routers_geography
         await asyncio.sleep(0)
     await link_subset.close()
     assert sum(link.entry.region == "east" for link in fleet.links) == 20 * subset.MAX_LINKS_PER_REPLICA
+
+
+async def test_worker_links_to_the_few_replicas_of_a_canary(fleet):
+    canary_entries = [replace(entry, revision="2") for entry in ENTRIES[:2]]
+    fleet.entries, fleet.split = canary_entries + ENTRIES[2:], TrafficSplit(Canary("2", 0.001))
+    await fleet.settle_subset(("asia", 1), 0)
+    assert set(canary_entries) <= {link.entry for link in fleet.links}
+    assert len(fleet.links) < 2 * subset.MIN_LINK_COUNT

@@ -55,6 +55,7 @@ def create_routes(
                 change,
                 base_version=query.base_version,
                 recorded_regions={record.offering.region for record in observer.mirror.records.values()},
+                recorded_revisions={record.revision for record in observer.mirror.records.values()},
                 is_cancelled=lambda: request.transport is None or request.transport.is_closing(),
             )
         )

@@ -52,6 +52,20 @@ def collect_metrics(
         values: dict[tuple[str, ...], float] = {key: getattr(item, name) for key, item in supplies.items()}
         yield _create_gauge_family(f"supply_{name}", documentation, ("source", "machine_type"), values)
 
+    canary = status.settings.canary
+    yield _create_gauge_family(
+        "canary_traffic_ratio",
+        "The share of conversations that the operator has assigned to the canary.",
+        ("revision",),
+        {(canary.revision,): canary.traffic_share} if canary else {},
+    )
+    yield _create_gauge_family(
+        "revision_ready_slots",
+        "Slot records in the state `ready`.",
+        ("revision",),
+        {(name,): count for name, count in status.ready_replicas_by_revision.items()},
+    )
+
     regions = status.regions.items()
     yield _create_gauge_family(
         "slots",

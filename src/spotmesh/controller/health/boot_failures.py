@@ -84,7 +84,7 @@ class BootFailures:
         if not has_never_loaded(record) or record.notice_deadline is not None:
             return
         cause = "the machine ended before it was ready"
-        if failure or record.offering.capacity_type == "on-demand" or self._is_failing(record.revision):
+        if failure or record.offering.capacity_type == "on-demand" or self.is_failing(record.revision):
             self.record_failure(record, f"{cause}: {failure}" if failure else cause)
         elif record.slot_id not in self._failed_slot_ids:
             # It may have been reclaimed, so a batch counts once, and only against its offering.
@@ -132,7 +132,7 @@ class BootFailures:
             }
             is_failing = has_shortage and sum(failure_counts.values()) >= MIN_REPEATED_FAILURES
         else:
-            is_failing = self._is_failing(revision)
+            is_failing = self.is_failing(revision)
         if is_failing and self.fallback_revision is None:
             # In a fleet that has only just loaded, no revision is proven yet.
             ready_revisions = (item.revision for item in records.values() if item.state == "ready")
@@ -175,7 +175,7 @@ class BootFailures:
         if not streaks:
             return restrictions
         if available_offerings <= streaks.keys():
-            restrictions.fails_everywhere = self._is_failing(revision)
+            restrictions.fails_everywhere = self.is_failing(revision)
             if restrictions.fails_everywhere:
                 restrictions.launch_limit = self._get_launch_limit(self._streaks[revision, None], records)
             restrictions.closed_offerings.update(
@@ -271,7 +271,7 @@ class BootFailures:
             record.revision, offering, cause, launched_at, now, machine_count, round_count
         )
 
-    def _is_failing(self, revision: str) -> bool:
+    def is_failing(self, revision: str) -> bool:
         streak = self._streaks.get((revision, None))
         return streak is not None and streak.machine_count >= MIN_REPEATED_FAILURES
 

@@ -63,9 +63,8 @@ class RemovalSelector:
         requests, charged_ids = list(plan.retirements), set()
         for health in unavailable:
             record = health.record
-            is_outdated = (
-                record.revision != launch_revision or record.offering.region in snapshot.cordoned_regions
-            )
+            is_old = record.revision != launch_revision and not self._observer.is_canary(record)
+            is_outdated = is_old or record.offering.region in snapshot.cordoned_regions
             if is_outdated and record.state == "ready":
                 requests.append(Retire(record.slot_id, "needs replacement, and is unavailable"))
             elif Removal.ONCE_REPLACED in health.removal:

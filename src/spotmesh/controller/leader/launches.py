@@ -37,10 +37,20 @@ class LaunchDispatcher:
         self._slot_limit = slot_limit
         self._offerings = set(list_offerings(self._config))
 
-    def update_revision(self, assessment: Assessment, stable_slot_ids: set[str], plan: Plan | None) -> None:
+    def update_revision(
+        self,
+        assessment: Assessment,
+        stable_slot_ids: set[str],
+        plan: Plan | None,
+        unplanned_revisions: set[str],
+    ) -> None:
+        """A canary is no fallback for the stable revision."""
+        records = self._table.records
+        if unplanned_revisions:
+            records = {key: item for key, item in records.items() if item.revision not in unplanned_revisions}
         self.launch_revision = self._boot_failures.choose_revision(
             self._observer.revision,
-            self._table.records,
+            records,
             stable_slot_ids,
             self._has_shortage(assessment, plan),
         )

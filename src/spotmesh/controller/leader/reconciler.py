@@ -3,11 +3,12 @@
 from spotmesh.controller.actuation.launcher import Launcher
 from spotmesh.controller.actuation.sweep import Sweeper
 from spotmesh.controller.actuation.terminator import Terminator
-from spotmesh.controller.health.boot_failures import BootFailures
+from spotmesh.controller.health.boot_failures import BootFailures, Restrictions
 from spotmesh.controller.health.model import MAX_DOWNTIME_S, Assessment
 from spotmesh.controller.health.monitor import HealthMonitor
 from spotmesh.controller.health.removals import RemovalSelector, SlotShortage
 from spotmesh.controller.health.verification import WorkingSlots, list_working_slots
+from spotmesh.controller.leader.canary import CanaryFleet
 from spotmesh.controller.leader.floor_counts import count_durable_replicas, get_floor_deficit
 from spotmesh.controller.leader.launches import LaunchDispatcher
 from spotmesh.controller.leader.slot_limit import SlotLimit
@@ -16,7 +17,7 @@ from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.observation.outages import OutageHistory
 from spotmesh.controller.state.table import SlotTable
 from spotmesh.policy.base import MarketEvent, Plan, Policy, Snapshot
-from spotmesh.protocol.slots import SlotRecord
+from spotmesh.protocol.slots import Offering, SlotRecord
 from spotmesh.providers.base import QuotaExceededError
 
 
@@ -50,6 +51,7 @@ class Reconciler:
         self._sweeper = sweeper
         self._health = HealthMonitor(observer, outages)
         self._launches = LaunchDispatcher(observer, table, boot_failures, launcher, slot_limit)
+        self._canary = CanaryFleet(observer, boot_failures, launcher)
         self._removals = RemovalSelector(observer)
         table.records = {
             slot_id: observer.record_times.convert_times(record) for slot_id, record in table.records.items()
@@ -61,6 +63,7 @@ class Reconciler:
             *self._launcher.list_warnings(self._observer.get_time()),
             *self._removals.gate.list_warnings(self._table.records.values(), self._observer.get_time()),
             *self._list_budget_warnings(),
+            *self._canary.warnings,
             *list(self._terminator.errors.values())[:1],
         ]
 
@@ -104,7 +107,8 @@ class Reconciler:
     def _apply_policy(
         self, assessment: Assessment, working: WorkingSlots, reachable_regions: set[str], now: float
     ) -> None:
-        self._launches.update_revision(assessment, working.stable_slot_ids, self.plan)
+        unplanned_revisions = self._canary.list_unplanned_revisions()
+        self._launches.update_revision(assessment, working.stable_slot_ids, self.plan, unplanned_revisions)
         revision, removals, records = self._launches.launch_revision, self._removals, self._table.records
         inputs = PassInputs(
             now,
@@ -114,12 +118,16 @@ class Reconciler:
             removals.slow_ids,
             revision,
             self.plan,
+            unplanned_revisions,
         )
         snapshot, restrictions = self.snapshots.build_snapshot(inputs, self._events)
         self._events.clear()
         self.plan = plan = self._policy.plan(snapshot)
-        self._launches.start_launches(
-            plan, snapshot, restrictions, reachable_regions - assessment.silent_regions
+        working_regions = reachable_regions - assessment.silent_regions
+        self._launches.start_launches(plan, snapshot, restrictions, working_regions)
+        offerings = self._list_canary_offerings(snapshot, restrictions, working_regions)
+        self.plan = plan = self._canary.run_pass(
+            plan, snapshot, self.snapshots.unplanned_replicas, records, offerings
         )
         shortage = self._measure_slot_shortage(snapshot, plan, reachable_regions)
         for removal in removals.select_removals(
@@ -130,6 +138,22 @@ class Reconciler:
                 self._terminator.retire_slot(record, removal.reason)
             else:
                 self._terminator.terminate_slot(record, removal.reason)
+
+    def _list_canary_offerings(
+        self, snapshot: Snapshot, restrictions: Restrictions, working_regions: set[str]
+    ) -> set[Offering]:
+        """Reservations, and the probes of doubtful offerings, are for the policy's fleet."""
+        if self._observer.mirror.settings.canary is None:
+            return set()
+        doubtful_offerings = self.snapshots.suspect_offerings | restrictions.probed_offerings
+        regions = working_regions - restrictions.probed_regions
+        return {
+            item
+            for item in self.snapshots.offerings - snapshot.unavailable_offerings - doubtful_offerings
+            if item.region in regions
+            and not item.reservation_id
+            and (self._policy.uses_spot or item.capacity_type != "spot")
+        }
 
     def _measure_slot_shortage(
         self, snapshot: Snapshot, plan: Plan, reachable_regions: set[str]

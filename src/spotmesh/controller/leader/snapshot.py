@@ -32,6 +32,8 @@ class PassInputs:
     slow_slot_ids: set[str]
     launch_revision: str
     previous_plan: Plan | None
+    unplanned_revisions: set[str]
+    """The policy does not see their replicas. See canary.py."""
 
 
 class SnapshotBuilder:
@@ -48,6 +50,7 @@ class SnapshotBuilder:
         self.offerings = set(list_offerings(observer.config))
         self.offerings_in_backoff: set[Offering] = set()
         self.suspect_offerings: set[Offering] = set()
+        self.unplanned_replicas: list[Replica] = []
         self.has_stable_zone = True
         """Whether a zone sells that has had no recent network outage. If none does, flapping zones count."""
         self._observer = observer
@@ -135,7 +138,7 @@ class SnapshotBuilder:
     ) -> list[Replica]:
         revision = self._observer.revision
         is_rollout_suspended = revision != inputs.launch_revision
-        replicas, outdated_replicas = [], []
+        replicas, outdated_replicas, self.unplanned_replicas = [], [], []
         for record in self._table.records.values():
             if (
                 is_rollout_suspended
@@ -144,6 +147,9 @@ class SnapshotBuilder:
             ):
                 continue
             if (replica := self._build_replica(record, inputs, restrictions)) is None:
+                continue
+            if record.revision in inputs.unplanned_revisions:
+                self.unplanned_replicas.append(replica)
                 continue
             replicas.append(replica)
             if record.revision != revision and not is_rollout_suspended:

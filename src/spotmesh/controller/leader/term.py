@@ -220,4 +220,6 @@ class Term:
 def _describe_settings(observer: Observer) -> str:
     settings, revision = observer.mirror.settings, observer.revision
     cordons = ", ".join(settings.cordoned_regions) or "none"
+    if canary := settings.canary:
+        revision += f" with canary {canary.revision} at {canary.traffic_share:g}"
     return f"mode {settings.mode}, revision {revision}, cordoned regions: {cordons}"

@@ -165,8 +165,12 @@ class Observer:
 
     def is_outdated(self, record: SlotRecord) -> bool:
         """Whether a rollout or a cordon is to replace it."""
-        cordoned_regions = self.mirror.settings.cordoned_regions
-        return record.revision != self.revision or record.offering.region in cordoned_regions
+        is_old = record.revision != self.revision and not self.is_canary(record)
+        return is_old or record.offering.region in self.mirror.settings.cordoned_regions
+
+    def is_canary(self, record: SlotRecord) -> bool:
+        canary = self.mirror.settings.canary
+        return canary is not None and record.revision == canary.revision
 
     def may_block_routers(self, record: SlotRecord) -> bool:
         """Whether this process has never seen a replica with a link, and its revision may have none."""

@@ -5,12 +5,12 @@ from typing import TypeVar
 
 import msgspec
 
+from spotmesh.protocol.settings import SETTINGS_KEY as SETTINGS_KEY
 from spotmesh.protocol.slots import Offering
 from spotmesh.protocol.status import Decision
 
 WATCHED_PREFIX = "controller/"
 LEADER_KEY = WATCHED_PREFIX + "leader"
-SETTINGS_KEY = WATCHED_PREFIX + "settings"
 SUMMARY_KEY = WATCHED_PREFIX + "summary"
 
 SEQUENCE_KEY = "leader/sequence"

@@ -7,6 +7,7 @@ import msgspec
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.controller.state.keys import SETTINGS_KEY, decode_value
+from spotmesh.controller.state.rollout_change import apply_rollout, find_canary_error
 from spotmesh.protocol.settings import get_cordon_field, get_field_version, merge_settings, set_field_versions
 from spotmesh.protocol.status import OperatorSettings, SettingsChange
 from spotmesh.store.base import Compare, Put, Store, read_value
@@ -26,6 +27,7 @@ def apply_change(
     change: SettingsChange,
     base_version: int | None = None,
     recorded_regions: Collection[str] = (),
+    recorded_revisions: Collection[str] = (),
 ) -> OperatorSettings:
     """Return the changed settings. A field that was set after base_version is not set again.
 
@@ -37,6 +39,12 @@ def apply_change(
     for region in regions:
         if region not in known_regions and get_cordon_field(region) not in settings.field_versions:
             raise InvalidChangeError(f"unknown region {region!r}; choose from {', '.join(config.regions)}")
+    if change.traffic_share is not None:
+        if change.revision is None:
+            raise InvalidChangeError("traffic_share requires revision")
+        stable_revision = settings.revision or config.revision
+        if error := find_canary_error(settings, stable_revision, change.revision, recorded_revisions):
+            raise InvalidChangeError(error)
     fields = [
         *(name for name in ("mode", "revision") if getattr(change, name)),
         *map(get_cordon_field, regions),
@@ -65,11 +73,13 @@ def _set_values(
                 f"cordoning {change.cordon_region} would leave {remaining_count} regions, "
                 f"and min_regions is {config.min_regions}"
             )
+    if change.revision is not None:
+        stable_revision = settings.revision or config.revision
+        settings = apply_rollout(settings, stable_revision, change.revision, change.traffic_share)
     return msgspec.structs.replace(
         settings,
         mode=change.mode or settings.mode,
         cordoned_regions=tuple(sorted(cordoned_regions)),
-        revision=change.revision or settings.revision,
     )
 
 
@@ -81,6 +91,7 @@ async def store_change(
     *,
     base_version: int | None = None,
     recorded_regions: Collection[str] = (),
+    recorded_revisions: Collection[str] = (),
     is_cancelled: Callable[[], bool] = lambda: False,
 ) -> OperatorSettings:
     """is_cancelled() tells whether the sender has stopped waiting, and so may have sent later commands."""
@@ -88,7 +99,7 @@ async def store_change(
     def update(settings: OperatorSettings) -> OperatorSettings:
         if is_cancelled():
             raise SupersededChangeError("the sender of the change has closed its connection")
-        return apply_change(config, settings, change, base_version, recorded_regions)
+        return apply_change(config, settings, change, base_version, recorded_regions, recorded_revisions)
 
     return await _update_settings(store, known_settings, update)
 

@@ -80,6 +80,9 @@ def build_status(
         settings=mirror.settings,
         revision=observer.revision,
         replicas_by_revision=dict(Counter(record.revision for record in mirror.records.values())),
+        ready_replicas_by_revision=dict(
+            Counter(record.revision for record in mirror.records.values() if record.state == "ready")
+        ),
         replicas_by_region={name: len(records) for name, records in records_by_region.items()},
         controller_urls={
             name: get_admin_url(item.admin_address, config.security)
@@ -157,6 +160,8 @@ def _list_warnings(observer: Observer, status: ServiceStatus) -> list[str]:
         warnings.append("no controller leads")
     if mirror.settings.mode != "running":
         warnings.append(f"no machine is launched in mode {mirror.settings.mode}; `spotmesh resume` ends it")
+    if (canary := mirror.settings.canary) and canary.revision not in status.ready_replicas_by_revision:
+        warnings.append(f"the canary {canary.revision} has no ready replica, so it gets no traffic")
     if len(mirror.records) >= config.max_replicas:
         warnings.append(f"the fleet has reached max_replicas ({config.max_replicas})")
     if unreachable_regions := [name for name, market in observer.markets.items() if not market.is_reachable]:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from spotmesh.controller.health.boot_failures import SUSPENSION_WARNING
 from spotmesh.controller.observation.markets import MAX_LISTING_DELAY_S
 from spotmesh.controller.status.diagnosis import list_floor_reasons
+from spotmesh.protocol.canary import Canary
 from spotmesh.protocol.status import ServiceStatus
 
 
@@ -42,6 +43,13 @@ def find_suspension(status: ServiceStatus, revision: str) -> str | None:
     """Return the warning that the rollout of revision is suspended."""
     warnings = (item for item in status.warnings if item.startswith(SUSPENSION_WARNING))
     return next((item for item in warnings if f"of revision {revision} " in item), None)
+
+
+def get_canary_progress(status: ServiceStatus, canary: Canary) -> Progress:
+    ready_count = status.ready_replicas_by_revision.get(canary.revision, 0)
+    size = canary.get_replica_count(status.target_replicas or 0)
+    text = f"{ready_count} of {size} replicas of revision {canary.revision} are ready."
+    return Progress(ready_count >= size, " ".join([text, *(f"[{item}]" for item in status.warnings)]))
 
 
 class TeardownVerifier:

@@ -34,6 +34,11 @@ def _list_prefix_parts(request: CompletionRequest) -> Iterator[bytes]:
             start, end = end, 2 * end
 
 
+def get_opening(request: CompletionRequest) -> bytes:
+    """Return what all turns of a conversation share. Unlike its key, this does not depend on the load."""
+    return next(_list_prefix_parts(request), None) or b"".join(request.segments)
+
+
 class ConversationKeys:
     """A key depends on the cache group, so no client can find or crowd out another group's conversations."""
 

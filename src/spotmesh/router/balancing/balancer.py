@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.bounds import REFUSAL_DEADLINE_S, ReplicaBounds
+from spotmesh.protocol.canary import TrafficSplit
 from spotmesh.protocol.load import ClientShares
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.auth.residency import Residency
@@ -17,6 +18,7 @@ from spotmesh.router.balancing.long_prompts import assign_prefill_limits
 from spotmesh.router.balancing.request_choice import RequestChooser
 from spotmesh.router.balancing.resident_room import ResidentRoom
 from spotmesh.router.balancing.resume_choice import choose_resume_link, is_stall_lasting
+from spotmesh.router.balancing.revision_groups import RevisionGroups
 from spotmesh.router.balancing.sampling import sample_distinct_links
 from spotmesh.router.replicas.conversation_table import PlacementTable
 from spotmesh.router.replicas.fleet_load import (
@@ -30,6 +32,14 @@ from spotmesh.router.replicas.load import NO_NOTICE
 from spotmesh.router.streams.stream import Stream
 
 
+def _leave_canary(request: CompletionRequest) -> bool:
+    """Assign a request to the stable revision, which is sized for all traffic. Return whether it moved."""
+    if request.revision_group != "canary":
+        return False
+    request.revision_group = "stable"
+    return True
+
+
 class Balancer:
     def __init__(self, config: ServiceConfig, bounds: ReplicaBounds) -> None:
         self.links: list[ReplicaLink] = []
@@ -38,10 +48,11 @@ class Balancer:
         self.mean_rated_streams: float = bounds.rated_streams
         self.placements = PlacementTable()
         self.residency = Residency(config)
+        self.groups = RevisionGroups()
         self._bounds = bounds
         self._first_token_s = config.replica.first_token_s
         self._rules = CapacityRules(config.limits.max_tokens)
-        self._cell = CellLinks(self.residency)
+        self._cell = CellLinks(self.residency, self.groups)
         self._chooser = RequestChooser(self._rules, self._cell)
         self._resident_room = ResidentRoom(self.residency, self._rules)
         self._cache_warmer = CacheWarmer(config, bounds, self.placements, self._cell)
@@ -51,10 +62,16 @@ class Balancer:
         self.keys.cell_worker_count = plan.worker_count
         self._cell.plan = plan
 
+    def set_split(self, split: TrafficSplit) -> None:
+        if split != self.groups.split:
+            self.groups.split = split
+            self.set_links(self.links)
+
     def set_links(self, links: list[ReplicaLink]) -> None:
         """Call on every tick, and when a link opens or closes."""
         self.links, self._link_set = links, set(links)
         self.residency.clear_selections()
+        self.groups.set_links(links)
         self._cell.set_links(links, has_reuse=self.keys.has_reuse)
         loads = [link.load for link in links]
         self._rules.can_absorb_handovers = can_absorb_handovers(loads)
@@ -62,11 +79,18 @@ class Balancer:
             update_relative_speeds(loads)
             self.mean_rated_streams = sum([load.bounds.rated_streams for load in loads]) / len(loads)
             assign_prefill_limits(links, compute_stream_utilization(loads))
-        self._resident_room.set_links(links)
+        self._resident_room.set_links(
+            self.groups.filter_links(links, False) if self.groups.is_active else links
+        )
 
     def list_permitted_links(self, request: CompletionRequest) -> list[ReplicaLink]:
         """Every choice for a request starts from these."""
         return self.residency.select_links(request.api_key_id, self.links)
+
+    def list_assigned_links(self, request: CompletionRequest) -> list[ReplicaLink]:
+        """Return the permitted links of the revision on which a new answer should start."""
+        links = self.residency.select_links(request.api_key_id, self.links)
+        return self.groups.select_links(request, links) if self.groups.is_active else links
 
     def advance_lags(self, interval_s: float) -> None:
         for link in self.links:
@@ -83,13 +107,17 @@ class Balancer:
 
     def assign_key(self, request: CompletionRequest) -> None:
         request.affinity_key = self.keys.choose_key(request)
+        if self.groups.is_active:
+            self.groups.assign_group(request)
         request.segments = []
 
     def choose_for_request(self, request: CompletionRequest, client: Client) -> ReplicaLink | None:
         """Return a link whose agent will accept the request, or whose rejection can be handled in time."""
         placement = Placement(request, client, self._rules.estimate_output_tokens(request, 0))
-        links = self.list_permitted_links(request)
+        links = self.list_assigned_links(request)
         link = self._chooser.choose_link(links, placement, self._get_holder(request, may_be_stalled=True))
+        if link is None and _leave_canary(request):
+            return self.choose_for_request(request, client)
         if link and self._resident_room.alternatives:
             return self._resident_room.choose_alternative(link, placement) or link
         return link
@@ -102,8 +130,16 @@ class Balancer:
         is_delayed means that lasting slowness made it so. That is then true of most requests, which would
         fill every queue with cache misses, so it gets only the slack of streams.
         """
+        link = self._choose_in_group_after_rejection(stream, client, is_delayed)
+        if link is None and _leave_canary(stream.request):
+            return self._choose_in_group_after_rejection(stream, client, is_delayed)
+        return link
+
+    def _choose_in_group_after_rejection(
+        self, stream: Stream, client: Client, is_delayed: bool
+    ) -> ReplicaLink | None:
         request, elapsed_s = stream.request, time.monotonic() - stream.admitted_at
-        links = self.list_permitted_links(request)
+        links = self.list_assigned_links(request)
         if any(link is stream.failed_link and link.load.remaining_s != NO_NOTICE for link in links):
             # Only agents know all that prevents a handover, so the others under notice would reject it too.
             links = [link for link in links if link.load.remaining_s == NO_NOTICE] or links
@@ -117,7 +153,14 @@ class Balancer:
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
         """Resumes use the slack above the limits, and so go before new requests. Evictable ones do not."""
-        links = self.list_permitted_links(stream.request)
+        if stream.token_count:
+            return self._choose_among_for_resume(stream, self.list_permitted_links(stream.request))
+        link = self._choose_among_for_resume(stream, self.list_assigned_links(stream.request))
+        if (link is None or stream.has_left(link)) and _leave_canary(stream.request):
+            return self.choose_for_resume(stream) or link
+        return link
+
+    def _choose_among_for_resume(self, stream: Stream, links: list[ReplicaLink]) -> ReplicaLink | None:
         links = links if stream.is_resume else self._list_short_queues(stream, links)
         if stream.is_evictable:
             links = [
@@ -159,6 +202,8 @@ class Balancer:
     def _get_holder(self, request: CompletionRequest, *, may_be_stalled: bool = False) -> ReplicaLink | None:
         link = self.placements.get_holder(request.affinity_key) if request.affinity_key else None
         if link is None or not self.residency.permits_link(request.api_key_id, link):
+            return None
+        if self.groups.is_active and not self.groups.is_in_group(link, request.is_canary):
             return None
         may_recover = link.health.stalled_s and link.is_ready and not is_stall_lasting(link)
         return link if link in self._link_set or (may_be_stalled and may_recover) else None

@@ -113,7 +113,7 @@ class CacheWarmer:
         return {slot_id: all_keys[slot_id] for slot_id in slot_ids}
 
     def _find_free_successor(self, request: CompletionRequest, max_wait_s: float) -> ReplicaLink | None:
-        link = min(self._cell.sample_lasting_links(request.api_key_id), key=get_deferred_cost, default=None)
+        link = min(self._cell.sample_lasting_links(request), key=get_deferred_cost, default=None)
         if link is None or link.load.backlog_s >= max_wait_s:
             return None
         load = link.load

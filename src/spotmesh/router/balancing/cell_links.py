@@ -6,8 +6,10 @@ Conversations move slowly, so a cell must fill its share evenly before a shortag
 import math
 import random
 
+from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.auth.residency import Residency
 from spotmesh.router.balancing.cells import MAX_LOCAL_UTILIZATION, CellPlan
+from spotmesh.router.balancing.revision_groups import RevisionGroups
 from spotmesh.router.balancing.sampling import SAMPLE_SIZE, sample_links
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.replicas.load import NO_NOTICE
@@ -20,7 +22,8 @@ OVERFLOW_SAMPLE_SIZE = 2
 
 
 class CellLinks:
-    def __init__(self, residency: Residency) -> None:
+    def __init__(self, residency: Residency, groups: RevisionGroups) -> None:
+        self._groups = groups
         self._residency = residency
         self.plan = CellPlan(frozenset(), 1, frozenset())
         self._share_links: list[ReplicaLink] = []
@@ -47,10 +50,14 @@ class CellLinks:
         rated_count = sum([link.load.bounds.rated_streams for link in self._share_links])
         self._share_utilization = stream_count / rated_count if rated_count else math.inf
 
-    def sample_lasting_links(self, api_key_id: int) -> list[ReplicaLink]:
+    def sample_lasting_links(self, request: CompletionRequest) -> list[ReplicaLink]:
         """A conversation belongs on a replica without a notice, which the cell's other workers reach too."""
-        sample = sample_links(self._residency.select_links(api_key_id, self._share_links))
-        overflow_links = self._residency.select_links(api_key_id, self._overflow_links)
+        share_links = self._residency.select_links(request.api_key_id, self._share_links)
+        overflow_links = self._residency.select_links(request.api_key_id, self._overflow_links)
+        if self._groups.is_active:
+            share_links = self._groups.filter_links(share_links, request.is_canary)
+            overflow_links = self._groups.filter_links(overflow_links, request.is_canary)
+        sample = sample_links(share_links)
         return sample + sample_links(overflow_links, max(OVERFLOW_SAMPLE_SIZE, SAMPLE_SIZE - len(sample)))
 
     def is_busy_overflow(self, link: ReplicaLink) -> bool:

@@ -80,11 +80,7 @@ class RequestChooser:
 
     def _choose_from_sample(self, links: list[ReplicaLink], placement: Placement) -> ReplicaLink | None:
         request = placement.request
-        sample = (
-            self._cell.sample_lasting_links(request.api_key_id)
-            if request.affinity_key
-            else sample_links(links)
-        )
+        sample = self._cell.sample_lasting_links(request) if request.affinity_key else sample_links(links)
         for link in sorted(sample, key=_get_total_utilization if request.is_flex else get_cost):
             if (
                 link is not placement.failed_link

@@ -273,7 +273,7 @@ class Api:
             return
         completion = self._parse_request(request)
         on_result = partial(self._send_count, connection, request, completion)
-        links = self._dispatcher.balancer.list_permitted_links(completion)
+        links = self._dispatcher.balancer.list_assigned_links(completion)
         TokenCount(connection, completion, on_result).start(links)
 
     def _send_count(

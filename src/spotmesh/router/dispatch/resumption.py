@@ -252,7 +252,7 @@ class Resumer:
     def assign_fleet_revision(self, stream: Stream) -> None:
         """Any revision may continue an answer of the overflow endpoint."""
         if stream.revision == OVERFLOW_REVISION and (
-            links := self._balancer.list_permitted_links(stream.request)
+            links := self._balancer.list_assigned_links(stream.request)
         ):
             stream.revision = min(links, key=lambda link: link.load.cost).revision
 

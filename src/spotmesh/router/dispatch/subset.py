@@ -172,6 +172,8 @@ class LinkSubset:
                 self._add_candidate(entry)
         if update.overflow_share is not None:
             self._dispatcher.overflow.affordable_share = update.overflow_share
+        if update.split is not None:
+            self._dispatcher.balancer.set_split(update.split)
         if update.cell is not None:
             self._plan = update.cell
         self._ranked_for_reuse = None
@@ -191,12 +193,16 @@ class LinkSubset:
         regions: set[str] = set()
         residency, local_count = self._dispatcher.residency, 0
         local_size = self._update_local_size(min_count)
+        canary = self._dispatcher.balancer.groups.split.canary
+        missing_canary_count = canary.get_replica_count(size) if canary else 0
         for candidate in self._ranking:
             link = candidate.link
             # One link into every region lets the router verify the floor's regions.
             is_required = self._verifies_floor and candidate.entry.region not in regions
             is_local = local_count < local_size and residency.is_local_region(candidate.entry.region)
-            is_required |= is_local
+            # A random subset could lack the canary's few replicas.
+            is_canary = canary is not None and candidate.entry.revision == canary.revision
+            is_required |= is_local or (is_canary and missing_canary_count > 0)
             if link is None and (
                 (eligible_count >= size and not is_required)
                 or (not candidate.is_listed and candidate.needed_until < now)
@@ -216,6 +222,7 @@ class LinkSubset:
             if is_eligible:
                 eligible_count += 1
                 local_count += is_local
+                missing_canary_count -= is_canary
                 regions.add(candidate.entry.region)
         if due_candidates:
             self._dial_candidates(due_candidates)

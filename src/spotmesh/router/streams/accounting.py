@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable
 
+from spotmesh.protocol.control import RevisionCounts
 from spotmesh.protocol.frames import Finish
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.protocol.usage import UsageOutcome
@@ -78,6 +79,9 @@ class AccountedStream(Assignment):
 
     def log_event(self, outcome: Outcome, cause: str) -> None:
         self.resume_count += outcome == "resumed"
+        if counts := self._get_revision_counts():
+            counts.failure_count += outcome == "failed"
+            counts.resume_count += outcome == "resumed" and cause != "handover"
         self._counters.log_request(
             outcome,
             cause,
@@ -89,15 +93,23 @@ class AccountedStream(Assignment):
             ttft_s=self._ttft_s,
         )
 
+    def _get_revision_counts(self) -> RevisionCounts | None:
+        is_compared = self.request.revision_group and self.revision and not self.request.is_flex
+        return self._counters.by_revision[self.revision] if is_compared else None
+
     def _count_first_token(self) -> None:
         self._ttft_s = time.monotonic() - self.admitted_at
         self._count_demand()
         if not self.request.is_flex:
-            self._counters.record_ttft(self._ttft_s)
+            self._counters.record_ttft(
+                self._ttft_s, self.request.revision_group and self._get_revision_counts()
+            )
 
     def _count_tokens(self, finish: Finish) -> None:
         self.finish, totals = finish, self._counters.totals
         totals["tokens"] += finish.completion_tokens
+        if self.request.revision_group and (counts := self._get_revision_counts()):
+            counts.answer_count += 1
         if not self.request.is_flex:
             # Controllers apply this hit rate to the demand, which excludes flex.
             totals["engine_prompt_tokens"] += finish.prompt_tokens

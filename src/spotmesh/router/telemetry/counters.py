@@ -7,7 +7,7 @@ from collections import defaultdict
 
 import msgspec
 
-from spotmesh.protocol.control import TTFT_BUCKETS_S
+from spotmesh.protocol.control import TTFT_BUCKETS_S, RevisionCounts
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.telemetry.request_log import BURST_LINES, Outcome, RequestEvent
 
@@ -30,6 +30,9 @@ class Counters(msgspec.Struct):
     resident_refusals: dict[str, int] = msgspec.field(default_factory=lambda: defaultdict(int))
     resident_prompt_tokens: dict[str, int] = msgspec.field(default_factory=lambda: defaultdict(int))
     """Both as in DemandReport."""
+    by_revision: dict[str, RevisionCounts] = msgspec.field(
+        default_factory=lambda: defaultdict(RevisionCounts)
+    )
 
     def add_resident_attempt(self, geographies: tuple[str, ...], token_count: int, is_refused: bool) -> None:
         name = ",".join(geographies)
@@ -82,9 +85,13 @@ class Counters(msgspec.Struct):
         if body_hash is not None:
             self.body_events.append(~body_hash)
 
-    def record_ttft(self, ttft_s: float) -> None:
-        self.ttft_counts[bisect_left(TTFT_BUCKETS_S, ttft_s)] += 1
+    def record_ttft(self, ttft_s: float, revision_counts: RevisionCounts | None = None) -> None:
+        index = bisect_left(TTFT_BUCKETS_S, ttft_s)
+        self.ttft_counts[index] += 1
         self.ttft_sum_s += ttft_s
+        if revision_counts is not None:
+            revision_counts.ttft_counts[index] += 1
+            revision_counts.ttft_sum_s += ttft_s
 
     def add(self, other: "Counters") -> None:
         """Add the counts, without sampled_ids, body_events and events."""
@@ -93,6 +100,8 @@ class Counters(msgspec.Struct):
                 own_counts[name] += count
         self.ttft_counts = [sum(pair) for pair in zip(self.ttft_counts, other.ttft_counts, strict=True)]
         self.ttft_sum_s += other.ttft_sum_s
+        for revision, counts in other.by_revision.items():
+            self.by_revision[revision].add(counts)
 
     def clear(self) -> None:
         for counts in self._get_tables():
@@ -100,6 +109,7 @@ class Counters(msgspec.Struct):
         self.sampled_ids.clear()
         self.body_events.clear()
         self.events.clear()
+        self.by_revision.clear()
         self.dropped_event_count = 0
         self.ttft_counts = [0] * len(self.ttft_counts)
         self.ttft_sum_s = 0.0

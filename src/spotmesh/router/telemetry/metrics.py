@@ -45,6 +45,26 @@ _WORKER_GAUGES = {
 }
 
 
+def _list_ttft_buckets(counts: list[int]) -> list[tuple[str, float]]:
+    return list(zip([*map(str, TTFT_BUCKETS_S), "+Inf"], accumulate(counts), strict=True))
+
+
+def _collect_revision_metrics(counters: Counters) -> Iterator[Metric]:
+    events = CounterMetricFamily(
+        _PREFIX + "revision_events",
+        "Answers, failures and resumes of standard requests, while a canary runs.",
+        labels=["revision", "event"],
+    )
+    ttft = HistogramMetricFamily(
+        _PREFIX + "revision_ttft_seconds", "As ttft_seconds, while a canary runs.", labels=["revision"]
+    )
+    for revision, counts in counters.by_revision.items():
+        for event in ("answer", "failure", "resume"):
+            events.add_metric([revision, event], getattr(counts, f"{event}_count"))
+        ttft.add_metric([revision], _list_ttft_buckets(counts.ttft_counts), counts.ttft_sum_s)
+    yield from (events, ttft)
+
+
 def collect_router_metrics(
     counters: Counters, reports: Mapping[int, WorkerReport], flags: Mapping[str, tuple[str, bool]]
 ) -> Iterator[Metric]:
@@ -54,13 +74,13 @@ def collect_router_metrics(
     for code, count in counters.errors.items():
         errors.add_metric([code], count)
     yield errors
-    bucket_names = [*map(str, TTFT_BUCKETS_S), "+Inf"]
     yield HistogramMetricFamily(
         _PREFIX + "ttft_seconds",
         "Time from admission to the first token of a stream.",
-        buckets=list(zip(bucket_names, accumulate(counters.ttft_counts), strict=True)),
+        buckets=_list_ttft_buckets(counters.ttft_counts),
         sum_value=counters.ttft_sum_s,
     )
+    yield from _collect_revision_metrics(counters)
     for name, (field, description) in _WORKER_GAUGES.items():
         gauge = GaugeMetricFamily(_PREFIX + name, description, labels=["worker"])
         for index, report in reports.items():

@@ -147,6 +147,7 @@ class RouterSummary:
             resident_stream_counts=sum(
                 (Counter(report.resident_stream_counts) for report in self._reports), Counter[str]()
             ),
+            revision_counts=counters.by_revision,
             resident_refusal_counts=counters.resident_refusals,
             resident_prompt_token_counts=counters.resident_prompt_tokens,
         )

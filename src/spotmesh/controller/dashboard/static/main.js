@@ -67,7 +67,12 @@ function renderHeader(status) {
     alerts.unshift(["warning", "The figures may be incomplete. This controller gets no answer from:", ...silentLinks]);
   }
   const revisions = Object.entries(status.replicas_by_revision);
-  if (revisions.some(([revision]) => revision !== status.revision)) {
+  const { canary } = status.settings;
+  if (canary) {
+    const percentage = Number((100 * canary.traffic_share).toPrecision(3));
+    alerts.push(["operator", `Canary ${canary.revision} gets ${percentage}% of the conversations`]);
+  }
+  if (revisions.some(([revision]) => revision !== status.revision && revision !== canary?.revision)) {
     const verb = status.settings.mode === "running" ? "Rolling out" : "Waiting for `spotmesh resume` to roll out";
     const counts = revisions.map(([revision, count]) => `${count} on ${revision}`).join(", ");
     alerts.push(["operator", `${verb} revision ${status.revision}: ${counts}`]);
