@@ -201,6 +201,40 @@ async def test_replaceable_id_that_another_exchange_commits_causes_no_error_even
         assert (get_text(client), pair.count_starts(), client.response.receipt) == ("one ", 1, b"")
 
 
+async def test_grant_of_one_id_does_not_complete_the_same_answer_under_another(tmp_path):
+    async with start_router_pair(tmp_path) as pair:
+        await (original := ManualClient(SHORT_FIELDS, "used")).run_exchange(pair.second)
+        assert original.response.is_complete
+        client, messages = ManualClient(FIELDS | {"max_tokens": 20}, is_id_replaceable=True), []
+        (shard,) = pair.first.dispatcher.ledger._shards
+        handle_verdicts = shard.handle_verdicts
+
+        def delay_commit_verdicts(link, message):
+            if message.is_commit:
+                messages.append((link, message))
+            else:
+                handle_verdicts(link, message)
+
+        def has_open_commit(key):
+            return any(commit[0] == key for commit in shard._commits.values())
+
+        with patch.object(shard, "handle_verdicts", delay_commit_verdicts):
+            first_exchange = client.start_exchange(pair.first)
+            await wait_until(lambda: any(message.tokens for _, message in messages))
+            (first_key, *_), *_ = shard._commits.values()
+            first_exchange.cancel()
+            await wait_until(lambda: not has_open_commit(first_key))
+            client.headers["Idempotency-Key"] = "used"
+            second_exchange = client.start_exchange(pair.first)
+            await wait_until(lambda: shard._commits or second_exchange.done())
+        for link, message in messages:
+            handle_verdicts(link, message)
+        await second_exchange
+        assert not client.response.is_complete
+        await client.run_exchange(pair.first)
+        assert client.get_error() == (409, "request_completed")
+
+
 @pytest.mark.parametrize(("size", "has_receipt"), [(500_000, True), (1_000_000, False)])
 async def test_reply_gets_a_receipt_if_that_fits_into_a_request(tmp_path, size, has_receipt):
     def write_answer(generation):

@@ -5,7 +5,13 @@ from functools import partial
 
 from spotmesh.ledger.client import LedgerClient
 from spotmesh.ledger.delivery import VerdictCallback
-from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RequestKey, Verdict
+from spotmesh.protocol.ledger import (
+    MAX_ID_LEAD_MS,
+    RequestKey,
+    Verdict,
+    create_tentative_token,
+    derive_final_token,
+)
 from spotmesh.router.http.connection import HttpConnection
 
 CLAIM_RETRY_S = 0.25
@@ -58,9 +64,14 @@ class Attempt:
 
         self.claim_id(handle_verdict)
 
-    def set_commit_token(self, token: int, *, is_final: bool) -> None:
-        """Commit token instead of the claim's. Other workers may commit a final one, so it is not revoked."""
-        self._commit_token, self._is_final = token, is_final
+    def set_commit_token(self, handle: bytes, *, is_final: bool) -> None:
+        """Commit the token of the answer with handle instead of the claim's. A final one is never revoked.
+
+        A verdict names only its token, and one answer may be presented under several IDs. So the token
+        depends on the ID too.
+        """
+        get_token = derive_final_token if is_final else create_tentative_token
+        self._commit_token, self._is_final = get_token(self.key.encoded + handle), is_final
 
     def release_claim_after(self, delay_s: float) -> None:
         """The claim must have been granted. It then outlasts release_id()."""

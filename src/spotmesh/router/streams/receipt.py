@@ -8,7 +8,7 @@ sent. A later one cannot know what the earlier ones did. It commits the final to
 """
 
 from spotmesh.protocol.frames import Finish
-from spotmesh.protocol.ledger import RequestKey, Verdict, create_tentative_token, derive_final_token
+from spotmesh.protocol.ledger import RequestKey, Verdict
 from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router.http.connection import HttpConnection
@@ -74,8 +74,7 @@ class ReceiptStream(EnvelopeStream):
 
     def _request_commit(self) -> None:
         assert self._attempt is not None
-        get_token = derive_final_token if self._is_final else create_tentative_token
-        self._attempt.set_commit_token(get_token(self._receipt.handle), is_final=self._is_final)
+        self._attempt.set_commit_token(self._receipt.handle, is_final=self._is_final)
         super()._request_commit()
 
     def _handle_commit_verdict(self, verdict: Verdict) -> None:

@@ -18,7 +18,7 @@ from spotmesh.protocol.frames import (
     Attached,
     format_chunk,
 )
-from spotmesh.protocol.ledger import RequestKey, Verdict, derive_final_token
+from spotmesh.protocol.ledger import RequestKey, Verdict
 from spotmesh.protocol.load import Tenant
 from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.router import errors
@@ -214,7 +214,7 @@ class ResumableStream(EnvelopeStream):
                 return
             self.max_receipt_size = 0
         if self._attempt and self.handle:
-            self._attempt.set_commit_token(derive_final_token(self.handle), is_final=True)
+            self._attempt.set_commit_token(self.handle, is_final=True)
         super()._request_commit()
 
     def _encode_receipt(self) -> bytes:
