@@ -90,3 +90,7 @@ Canary rollouts arrived afterwards, in 4af8efbc, and were not checked. These run
 
 Real engines and their tokenizers, limits in tokens per minute, restores, clock faults, load balancers, browsers, ends too large for a receipt, and replicas of 0.3.0 outside the upgrade test.
 That links held tokens follows from their number of streams, and was not observed.
+
+## Afterwards
+
+Finding 1 [is fixed](../bugs/router/token-shared-between-ids.md). The guides now state findings 2 and 3. A worker that restarts while its TLS files are invalid still cannot start.
