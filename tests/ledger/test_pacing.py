@@ -5,12 +5,13 @@ import asyncio
 import msgspec
 import pytest
 
-from spotmesh.ledger import timing
+from spotmesh.ledger import service, timing
 from spotmesh.ledger.claims import ClaimTable
+from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.timing import compute_request_interval_ms
 from spotmesh.protocol.ledger import Checkpoint, Request, Verdict, Verdicts
-from tests.support.ledger_cluster import complete_id
+from tests.support.ledger_cluster import claim_id, complete_id
 from tests.support.store_members import wait_until
 
 
@@ -44,3 +45,30 @@ def test_verdicts_of_both_kinds_and_the_acknowledgement_share_one_write():
     messages = [Verdicts(checkpoint, True, [2], b"\0", 1), Verdicts(checkpoint, False, [3], b"\1", 1)]
     frames = map(msgspec.msgpack.encode, messages)
     assert writes == [b"".join(len(frame).to_bytes(4, "little") + frame for frame in frames)]
+
+
+async def test_overdue_append_starts_without_another_loop_iteration(deployment, monkeypatch):
+    monkeypatch.setattr(service, "APPEND_INTERVAL_S", 0)
+    deployment.start_servers("s0-0")
+    client = await deployment.start_client()
+    assert await complete_id(client, b"warm-up") is Verdict.GRANTED
+    commit_records, events = RequestLog.commit_records, []
+    is_appending, may_return = asyncio.Event(), asyncio.Event()
+
+    async def commit_slowly(*arguments):
+        events.append("append")
+        is_appending.set()
+        await may_return.wait()
+        verdicts = await commit_records(*arguments)
+        asyncio.get_running_loop().call_soon(events.append, "iteration")
+        return verdicts
+
+    monkeypatch.setattr(RequestLog, "commit_records", commit_slowly)
+    first = asyncio.create_task(complete_id(client, b"first"))
+    await is_appending.wait()
+    second = asyncio.create_task(complete_id(client, b"second"))
+    await asyncio.sleep(0)
+    await claim_id(client, b"third")  # Its verdict shows that the server has read the second commit.
+    may_return.set()
+    assert await asyncio.gather(first, second) == [Verdict.GRANTED] * 2
+    assert events[:2] == ["append", "append"]

@@ -105,7 +105,9 @@ class LedgerService:
                 self._reply_throttle.interval_s = CLAIM_REPLY_SHARE * self.status.request_interval_ms / 1000
                 self._reply_throttle.run_now()
                 interval_s = FULL_STORE_RETRY_INTERVAL_S if self.health.is_full else APPEND_INTERVAL_S
-                await asyncio.sleep(start_time + interval_s - time.monotonic())
+                # Even a sleep of 0 s lasts a loop iteration, in which a busy server reads every link.
+                if (delay_s := start_time + interval_s - time.monotonic()) > 0:
+                    await asyncio.sleep(delay_s)
                 if is_success and not self._has_pending_write():
                     with contextlib.suppress(TimeoutError):
                         async with asyncio.timeout(POLL_INTERVAL_S):

@@ -6,6 +6,7 @@ leader that only its followers reach.
 """
 
 import asyncio
+import contextlib
 import functools
 import math
 import secrets
@@ -263,24 +264,38 @@ class EtcdStore:
     async def _await_response(
         self, route: Route, call: Awaitable[Any], slow_after_s: float, request_bytes: int = 0
     ) -> Any:
-        response = asyncio.ensure_future(call)
-        failover = asyncio.create_task(self._wait_for_new_route(route, slow_after_s, request_bytes))
+        """Await call in the caller's task. Each task in between would cost a busy loop more iterations."""
+
+        async def abandon_call(timeout: asyncio.Timeout) -> None:
+            with contextlib.suppress(StoreUnavailableError):
+                await self._wait_for_new_route(route, slow_after_s, request_bytes)
+            timeout.reschedule(0)
+
+        task = asyncio.current_task()
+        assert task is not None
+        cancel_count = task.cancelling()
         try:
-            await asyncio.wait([response, failover], return_when=asyncio.FIRST_COMPLETED)
-            if not response.done() or response.cancelled():
-                reason = "the store is closed" if self._is_closed else "the leader changed or is unreachable"
-                raise StoreUnavailableError(f"{route.endpoint.address}: {reason}")
-            return response.result()
+            async with asyncio.timeout(None) as timeout:
+                failover = asyncio.create_task(abandon_call(timeout))
+                try:
+                    return await call
+                finally:
+                    failover.cancel()
+        except (TimeoutError, asyncio.CancelledError):
+            reason = "the store is closed" if self._is_closed else "the leader changed or is unreachable"
+            raise StoreUnavailableError(f"{route.endpoint.address}: {reason}") from None
         except (grpc.aio.AioRpcError, asyncio.InvalidStateError) as error:
             self._route = None
             reason = str(error.details() if isinstance(error, grpc.aio.AioRpcError) else error)
             error_type = StoreFullError if _NO_SPACE_MESSAGE in reason else StoreUnavailableError
             raise error_type(f"{route.endpoint.address}: {reason}") from None
         finally:
-            response.cancel()
-            failover.cancel()
             # A failed call refers to this frame through its traceback; the cycle would retain the request.
-            del call, response
+            del call
+            # gRPC raises CancelledError when a channel closes, and may turn a cancellation into another
+            # error. So only the task's own count shows whether the caller was cancelled.
+            if task.cancelling() > cancel_count:
+                raise asyncio.CancelledError from None
 
     async def _call(
         self,

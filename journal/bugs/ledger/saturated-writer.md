@@ -1,0 +1,55 @@
+# A writer that was short of CPU appended once a second
+
+**Found.** A full-scale run of `agents.yaml` at 70d98d44 had 86,000 late ends because of the ledger, at about 25,000 IDs/s. The writer logged "the store is not answering" again and again.
+
+## Data
+
+The rates come from the positions in the servers' logs. The shares come from the process samples, in windows of 20 s.
+
+| Time, s | Writer | Its host's steal time | Running, cores | Waiting for a CPU, cores | Appends/s |
+| --- | --- | --- | --- | --- | --- |
+| -102 to 206 | 1 | 7 to 13% (from 0 s) | 0.46 to 0.65 | 0.25 to 0.32 | 12.6 |
+| 206 to 341 | 1 | 33 to 37% | 0.62 to 0.66 | 0.35 to 0.39 | 5.9 |
+| 341 to 387 | 1 | 40 to 45% | 0.59 to 0.63 | 0.37 to 0.41 | 1.7, and 1.1 from 356 s |
+| 394 to 468 | 2 | 25 to 42% | 0.65 to 0.67 | 0.19 to 0.22 | 8.1 |
+
+## Cause
+
+1. **The writer's event loop was saturated.** From 200 s on, running and waiting add up to 1.0 in every window. The server needed about 0.65 of a core, and its host gave it less and less. A host that is "half busy" hides this, because steal time is not busy time.
+2. **An append took seven iterations of that loop.** Each iteration reads every link that has data, and may answer the claims. A saturated loop catches up only by making its iterations longer, until frames share their reads and replies. One append a second means iterations of about 130 ms. That length is inferred: the run did not record it.
+3. **The workers stayed.** The stall threshold grows with the usual latency, up to 1.7 s, and that latency includes the loop's own delay. Each stall of the first writer ended within 0.2 s, and a worker leaves only after 0.4 s. The third host had at most 11% steal time meanwhile.
+
+So the slow host was the trigger, and the iterations multiplied its effect. The log blames the store, because the server cannot tell its own delay from the store's.
+The store's member on that host also waited for a CPU, and the data does not show its share of an append's time.
+
+**Ruled out.** No server logged a failed call to the store, so no timeout caused a retry. Disk wait was under 1%. Nothing shows a feedback loop through the batch size: the rate fell in step with the steal time, and the second writer made 8 appends a second although it inherited the backlog.
+
+**Not explained.** The control store's "transport is closing" warnings. Cancelled probes and progress checks are a candidate. An append does not wait for that store.
+
+## Fix
+
+The store client awaits a call in the caller's task, which saves two iterations. An overdue append no longer starts with a sleep of 0 s, which saves one. The transaction and the log's format are unchanged.
+
+`benchmarks/ledger_busy_loop.py` holds each iteration at 120 ms, with a real server and one etcd member. The machine was overloaded by another run, so the count is the reliable figure.
+
+| Version | Iterations per append | Appends/s |
+| --- | --- | --- |
+| Before | 7 | 0.83, 0.85, 0.95 |
+| Only without the sleep | 6 | 1.36 |
+| Only the direct await | 5 | 1.62 |
+| Both | 4 | 1.55, 1.73, 1.98 |
+
+The first and last versions alternated. The other two ran once, afterwards.
+
+This does not lower the server's CPU time. With more appends, a saturated loop's iterations may grow, so the gain at full scale may be smaller. It has not been measured there.
+
+**Failed.** A benchmark with 160 workers and a server limited by SIGSTOP gave no figures on the overloaded machine.
+
+## What remains
+
+| Proposal | Expected gain | Risk |
+| --- | --- | --- |
+| Leave a slow writer. Each server reports its loop's delay in `Status`, and workers select a standby whose delay has been far lower for several seconds. | The only one that removes the trigger. | A standby has a third of the writer's load, so it always looks faster. Compare the share of time spent waiting for a CPU, and hold off after each change. |
+| While the loop is late, answer claims only together with an append's verdicts. | At iterations over 70 ms, each one now writes to every worker. This would leave one write per append. | Claims wait for the append. |
+| Send the transaction from a thread. | One of the remaining four iterations. | A second gRPC channel, and contention for the GIL. |
+| Add a shard at this rate. | Half of each writer's cost per ID. | None, but the cost per link stays. |
