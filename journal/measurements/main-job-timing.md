@@ -1,9 +1,8 @@
 # Timing the main job across releases
 
 The question is whether a release got slower or more expensive at the job that it already did: plain text streams
-through reclaim waves. [Commit 1a8b9d8](#the-final-commit) serves it without a bad request and at the same cost, as 8852ef3 and the
-baseline 3694d5a do. Its routers use 0.84 of 8852ef3's CPU time and 0.74 of the baseline's. **Its replica processes use about a fifth
-more than either, its median first token comes 10 to 14 ms later, and its token gaps are longer.** The sections are in the order of measurement.
+through reclaim waves. [Commit ffa3780](#after-030) serves it without a bad request, and usually with shorter gaps. **It costs more CPU time:
+a worker at peak load takes 1.35 times as much as in 0.3.0, and replica processes about 1.5 times as much as in 0.3.0 or the baseline 3694d5a.** The sections are in the order of measurement.
 
 ## Method
 
@@ -176,3 +175,43 @@ first run and at most 5 s afterwards.
 
 Both ratios of all cores lie within or near the older commit's range, so the work has moved from routers to replicas and has not shrunk.
 The single worker at peak load was not timed again.
+
+## After 0.3.0
+
+Commit ffa3780, on 32 shared AMD EPYC vCPUs. Both versions chose their own flush interval, and ffa3780 spends CPU time on a shorter one.
+No run had a fixed interval, so these figures do not separate that from the cost of new features.
+
+### The main job, against the baseline
+
+The two commits ran alternately. All six runs were valid and had no bad request among 73,463. **The first run of ffa3780 broke `smooth_streams`,** with long gaps in 2.65% of its streams.
+The vCPUs waited 183 s in all during that run, 109 s during the baseline's first, and at most 19 s in the others.
+
+| | 3694d5a | ffa3780 | Ratio of medians |
+| --- | --- | --- | --- |
+| Relative cost | 0.430 | 0.443 | 1.03 |
+| TTFT p50, ms | 220, 218, 217 | 242, 237, 237 | 1.09 |
+| TTFT p99, ms | 440, 438, 437 | 422, 414, 413 | 0.94 |
+| Longest gap p99, ms | 158, 153, 153 | 294, 118, 112 | 0.77 |
+| Gap after a kill p99, ms | 453, 431, 514 | 487, 476, 463 | 1.05 |
+| Router µs per request | 5,841, 5,985, 5,931 | 6,365, 6,169, 5,637 | 1.04 |
+| Router cores | 5.84, 5.96, 5.92 | 6.29, 6.20, 5.43 | 1.05 |
+| Replica cores | 7.79, 7.80, 7.80 | 12.64, 12.12, 10.98 | 1.55 |
+| Generator cores | 3.46, 3.51, 3.52 | 2.55, 2.45, 2.13 | 0.70 |
+| All cores | 17.8, 18.0, 18.0 | 22.6, 21.9, 19.5 | 1.22 |
+
+### One worker at peak load, against 0.3.0
+
+The two commits ran at the same time, three times, on ten cores each, and changed cores each time. Every run was valid, held every promise, and had no bad request among 13,191.
+
+| | 03726a1 | ffa3780 | Ratio of medians |
+| --- | --- | --- | --- |
+| TTFT p50, ms | 226, 226, 225 | 234, 231, 233 | 1.03 |
+| TTFT p99, ms | 261, 260, 261 | 276, 273, 277 | 1.06 |
+| Longest gap p99, ms | 163, 133, 149 | 169, 110, 123 | 0.83 |
+| Router µs per request | 1,866, 1,691, 1,676 | 2,445, 2,224, 2,275 | 1.35 |
+| Router cores | 0.578, 0.515, 0.527 | 0.786, 0.698, 0.719 | 1.36 |
+| Replica cores | 0.658, 0.604, 0.572 | 0.953, 0.843, 0.880 | 1.46 |
+| Generator cores | 0.691, 0.617, 0.589 | 0.539, 0.460, 0.471 | 0.76 |
+| All cores | 2.14, 1.94, 1.88 | 2.57, 2.25, 2.33 | 1.20 |
+
+The baseline's three runs of this case failed at the start, because it lacks `harness.pin_cpus`. The main job was not timed against 03726a1.
