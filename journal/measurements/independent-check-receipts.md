@@ -94,3 +94,30 @@ That links held tokens follows from their number of streams, and was not observe
 ## Afterwards
 
 Finding 1 [is fixed](../bugs/router/token-shared-between-ids.md). The guides now state findings 2 and 3. A worker that restarts while its TLS files are invalid still cannot start.
+
+## The third pass, at 251bec14
+
+It followed the fix of finding 1, the change to the etcd client's calls and the ledger's appends, and canary rollouts. It had new seeds and 4% steal time. Each run was made once.
+**No text was wrong, no ID completed twice, and no transport lost an answer.** The review found finding 4.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| Receipt races, with a forwarding standby | 589 IDs, 4,180 presentations, 21 faults | Passed |
+| The same, while a shard is added | 394 IDs, 2,987 presentations, 13 faults | Passed |
+| Mixed faults | 566 IDs, 22 faults | 565 completed once. A plain client got four connection errors and no output for the other, when its router was killed. |
+| Playout | 662 streams, 12 notices, 15 faults | Passed. One answer was billed whose client hung up at its end. |
+| Controllers | 479 IDs, 20 launches, 7 faults | Passed. One machine had no record for 14.6 s, of the permitted 60. Its launch arrived 0.5 s after a change of leader. |
+| Binding | 64 invalid receipts, 8 valid ones | All 64 got 410, and all 8 completed. |
+| One cursor under two IDs | 9 attempts, 3 of them with the stalled store | The completed ID got no marker. **Finding 1 is fixed.** |
+
+The last script still reaches the race. At the fix's parent, 83027926, the completed ID got the marker in 3 of 3 attempts with the stalled store.
+In a copy of 251bec14 that logged verdicts, the first ID's grant arrived while the completed ID's commit was open, in 3 of 3. The tokens differed, and that commit got `COMPLETED`. A later reconnect under the first ID completed, in 9 of 9.
+
+**Finding 4: two open commits at one worker can still share a token, by chance.** A final token derives from 40 bits, and a worker matches verdicts by token across all IDs. So each pair of open final commits collides with probability 1e-12.
+A client cannot cause it, because the handle is encrypted. It is older than the fix, and no run showed it.
+A colliding pair from a birthday search was committed through a real ledger client and server. The completed ID got the new ID's grant, and the new ID got neither a verdict nor a timeout within 10 s.
+So one stream would stall, and another would complete without its own record. An estimate is once a month at 25,000 IDs/s, if every commit is final and each worker has 16 open.
+
+The review of the etcd client and the appends found no way to a second completion or a lost commit. An abandoned transaction still has an unknown outcome, and the client does not repeat it.
+
+**Not checked in this pass:** a canary rollout in progress, a saturated ledger server, key limits, fields, slow paths, processes of 0.3.0, timing, and everything under [Not checked](#not-checked).
