@@ -38,7 +38,7 @@ A router that has sent no marker frees the ID. With a token that several routers
 | Tentative and final tokens | Chosen. |
 
 The first presentation commits a *tentative* token: 40 bits from the request's key and the answer's handle, and 22 random ones. It is one attempt's alone, and is revoked exactly like a plain client's.
-Any later presentation commits the answer's *final* token, a hash of those 40 bits. The ledger lets it replace a token with these bits, and nobody revokes it. The log's format is unchanged.
+Any later presentation commits the answer's *final* token, a hash of those 40 bits and the request's key. The ledger lets it replace a token with these bits, and nobody revokes it. The log's format is unchanged.
 Two answers of one ID share the 40 bits with probability 1e-12. Two tentative tokens of one receipt exist only if its first presentation is repeated, and are then equal with probability 2e-7.
 A ledger server of 0.3.0 refuses the replacement, which is safe.
 

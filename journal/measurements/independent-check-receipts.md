@@ -121,3 +121,5 @@ So one stream would stall, and another would complete without its own record. An
 The review of the etcd client and the appends found no way to a second completion or a lost commit. An abandoned transaction still has an unknown outcome, and the client does not repeat it.
 
 **Not checked in this pass:** a canary rollout in progress, a saturated ledger server, key limits, fields, slow paths, processes of 0.3.0, timing, and everything under [Not checked](#not-checked).
+
+Finding 4 [was fixed afterwards](../bugs/router/token-shared-between-ids.md).

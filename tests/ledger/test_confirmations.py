@@ -15,6 +15,7 @@ from spotmesh.protocol.ledger import (
     Verdict,
     create_tentative_token,
     derive_final_token,
+    derive_successor_token,
     make_revocation,
 )
 from tests.ledger.deployment import wait_until_settled
@@ -114,8 +115,16 @@ async def test_worker_without_confirmations_completes_ids_and_gets_known_verdict
     assert [await complete_id(client, b"old") for _ in range(2)] == [Verdict.GRANTED, Verdict.COMPLETED]
 
 
+def test_final_tokens_of_two_ids_differ_if_their_tentative_tokens_are_equal():
+    token = create_tentative_token(KEY.digest, b"handle")
+    assert derive_successor_token(KEY.digest, token) == derive_final_token(KEY.digest, b"handle")
+    assert derive_successor_token(KEY.digest, token) != derive_successor_token(
+        make_key(b"other").digest, token
+    )
+
+
 async def test_final_token_is_never_revoked(deployment, client, no_confirmation_timeout):
-    token = derive_final_token(b"handle")
+    token = derive_final_token(KEY.digest, b"handle")
     client.commit(KEY, token, lambda _: None, is_final=True)
     client._shards[0]._flush()
     client.release(KEY, token)
@@ -127,9 +136,12 @@ async def test_final_token_is_never_revoked(deployment, client, no_confirmation_
 
 @pytest.mark.parametrize("is_revoked_first", [True, False])
 async def test_final_token_replaces_only_a_tentative_one_of_its_answer(client, is_revoked_first):
-    tentative_token, final_token = create_tentative_token(b"handle"), derive_final_token(b"handle")
+    tentative_token, final_token = (
+        create_tentative_token(KEY.digest, b"handle"),
+        derive_final_token(KEY.digest, b"handle"),
+    )
     assert await commit_id(client, b"id", tentative_token) is Verdict.GRANTED
-    for token in (tentative_token ^ 1, derive_final_token(b"other")):
+    for token in (tentative_token ^ 1, derive_final_token(KEY.digest, b"other")):
         assert await commit_id(client, b"id", token) is Verdict.COMPLETED
     if is_revoked_first:
         client.revoke(KEY, tentative_token)
@@ -143,11 +155,11 @@ async def test_final_token_replaces_only_a_tentative_one_of_its_answer(client, i
 
 
 async def test_final_token_is_refused_after_a_duplicate_has_taken_the_revoked_id(client):
-    token = create_tentative_token(b"handle")
+    token = create_tentative_token(KEY.digest, b"handle")
     assert await commit_id(client, b"id", token) is Verdict.GRANTED
     client.revoke(KEY, token)
     assert await complete_id(client, b"id") is Verdict.GRANTED
-    assert await commit_id(client, b"id", derive_final_token(b"handle")) is Verdict.COMPLETED
+    assert await commit_id(client, b"id", derive_final_token(KEY.digest, b"handle")) is Verdict.COMPLETED
 
 
 async def test_claim_refuses_a_completed_id_whose_commit_still_waits_for_the_store(deployment, client):

@@ -118,7 +118,10 @@ def build_records(encoded_keys: Iterable[bytes], tokens: Sequence[int]) -> Recor
     return records
 
 
+def list_digests(records: Records) -> list[bytes]:
+    return list(map(bytes, records[:, :TOKEN].astype(_WORD)))
+
+
 def list_revocations(records: Records, tokens: Records) -> list[tuple[bytes, int]]:
     """Return make_revocation() of each record's ID and the token in the same row."""
-    digests = records[:, :TOKEN].astype(_WORD)
-    return list(map(make_revocation, map(bytes, digests), tokens.tolist()))
+    return list(map(make_revocation, list_digests(records), tokens.tolist()))

@@ -15,6 +15,7 @@ from spotmesh.ledger.format import (
     TOKEN,
     Records,
     build_records,
+    list_digests,
     list_revocations,
 )
 from spotmesh.ledger.layout import find_owned_rows
@@ -59,7 +60,8 @@ def judge_records(
     verdicts[is_disputed] = Verdict.DISPUTED
     if len(rows := np.flatnonzero(tokens)):
         is_revoked = _find_revocations(log, records[rows], tokens[rows], pending_commits)
-        successors = np.array(list(map(derive_successor_token, tokens[rows].tolist())), np.uint64)
+        digests = list_digests(records[rows])
+        successors = np.array(list(map(derive_successor_token, digests, tokens[rows].tolist())), np.uint64)
         rows = rows[~is_revoked & (successors != records[rows, TOKEN])]
         verdicts[rows] = _judge_duplicates(log, tokens[rows], confirmations)
     verdicts[tokens == records[:, TOKEN]] = Verdict.GRANTED

@@ -123,19 +123,22 @@ def make_request_key(api_key: bytes, request_id: bytes) -> RequestKey:
     return RequestKey(digest.digest() + time_ms.to_bytes(8, "little"))
 
 
-def create_tentative_token(answer_secret: bytes) -> int:
-    return (
-        _derive_token(answer_secret) >> _ATTEMPT_BITS << _ATTEMPT_BITS | secrets.randbits(_ATTEMPT_BITS) or 1
-    )
+def create_tentative_token(digest: bytes, answer_secret: bytes) -> int:
+    answer_bits = _derive_token(digest + answer_secret) >> _ATTEMPT_BITS << _ATTEMPT_BITS
+    return answer_bits | secrets.randbits(_ATTEMPT_BITS) or 1
 
 
-def derive_final_token(answer_secret: bytes) -> int:
-    return derive_successor_token(_derive_token(answer_secret))
+def derive_final_token(digest: bytes, answer_secret: bytes) -> int:
+    return derive_successor_token(digest, _derive_token(digest + answer_secret))
 
 
-def derive_successor_token(token: int) -> int:
-    """Return the final token that may replace token. No attempt has it unless token is a tentative one."""
-    return _derive_token((token >> _ATTEMPT_BITS).to_bytes(8, "little"))
+def derive_successor_token(digest: bytes, token: int) -> int:
+    """Return the final token that may replace token at the ID with digest.
+
+    No attempt has it unless token is a tentative one. A verdict names only its token, so the result depends
+    on digest: the final tokens of two IDs differ even if their answers have the same 40 bits.
+    """
+    return _derive_token(digest + (token >> _ATTEMPT_BITS).to_bytes(8, "little"))
 
 
 def _derive_token(secret: bytes) -> int:

@@ -71,7 +71,7 @@ class Attempt:
         depends on the ID too.
         """
         get_token = derive_final_token if is_final else create_tentative_token
-        self._commit_token, self._is_final = get_token(self.key.encoded + handle), is_final
+        self._commit_token, self._is_final = get_token(self.key.digest, handle), is_final
 
     def release_claim_after(self, delay_s: float) -> None:
         """The claim must have been granted. It then outlasts release_id()."""
