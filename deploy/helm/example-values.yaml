@@ -1,5 +1,5 @@
 # One service in one cluster, with Karpenter's node labels. Replace the images, zones, labels and figures.
-image: registry.example.com/spotmesh:0.3.0
+image: registry.example.com/spotmesh:0.4.0
 nodeSelector: {karpenter.sh/capacity-type: on-demand}
 
 config:
