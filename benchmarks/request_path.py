@@ -22,7 +22,7 @@ from unittest.mock import patch
 import numpy
 import uvloop
 
-from spotmesh.router.dispatch import api, dispatcher
+from spotmesh.router.dispatch import api, completion_api, dispatcher
 from spotmesh.router.http import connection
 from tests.support.data_plane import API_KEY, MODEL, start_data_plane
 
@@ -72,7 +72,7 @@ async def measure_requests(directory, batch_size):
     durations_us = defaultdict(list)
     time_calls(connection.HttpConnection, "handle_data", durations_us)
     time_calls(api.Api, "handle_request", durations_us)
-    time_calls(api, "parse_request", durations_us)
+    time_calls(completion_api, "parse_request", durations_us)
     time_calls(dispatcher.Dispatcher, "add_stream", durations_us)
     replica = {"first_token_s": 0.001, "rated_streams": 400}
     async with start_data_plane(directory, REPLICA_COUNT, replica=replica) as plane:

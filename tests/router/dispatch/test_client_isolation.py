@@ -38,7 +38,7 @@ def list_statuses(reply):
     "target",
     [
         "http.routes.get_allowed_methods",
-        "dispatch.api.parse_request",
+        "dispatch.completion_api.parse_request",
         "balancing.balancer.Balancer.handle_start",
         "streams.stream.Stream.commit",
     ],

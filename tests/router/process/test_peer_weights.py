@@ -59,7 +59,7 @@ async def test_transports_are_not_sent_to_routers_without_room(tmp_path, monkeyp
 
         assert await fetch_status() == 503
         plane.supervisor.send(PeerRoom(False))
-        await wait_until(lambda: not plane.worker._api.has_peer_room)
+        await wait_until(lambda: not plane.worker._api.completions.has_peer_room)
         assert await fetch_status() == 200
         monkeypatch.setattr(admission, "is_overloaded", lambda: True)
         assert (await fetch_status(), await fetch_status(headers="")) == (429, 503)

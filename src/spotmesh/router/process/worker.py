@@ -84,7 +84,7 @@ class _SupervisorLink(Link[SupervisorMessage]):
         elif isinstance(message, Isolation):
             self.isolation = message
         elif isinstance(message, PeerRoom):
-            self._api.has_peer_room = message.has_room
+            self._api.completions.has_peer_room = message.has_room
         elif isinstance(message, LiveSettings):
             config = merge_live_settings(self._config, message.settings)
             self._api.set_config(config)
@@ -120,7 +120,7 @@ class Worker:
         poll_delay_s = min(POLL_INTERVAL_S, router.max_flush_interval_s / 2)
         self._admission.capacity.smooth_interval_s = router.max_flush_interval_s - poll_delay_s
         self._api = Api(config, self.dispatcher, CursorCodec(admin_token))
-        self._api.is_behind_balancer = router.weight_port is not None
+        self._api.completions.is_behind_balancer = router.weight_port is not None
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
         self._supervisor = _SupervisorLink(config, self._api, self._subset, self.dispatcher.rate_limiter)
         self._maintain_overflow_links = partial(
