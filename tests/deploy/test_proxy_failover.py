@@ -133,3 +133,17 @@ async def test_nginx_avoids_a_router_without_replicas_while_another_has_some(tmp
                 await poll_until(fetch_statuses, [200] * 4)
             peer.uptimes_s = {}
             await poll_until(lambda: get_status_code(config), 503)
+
+
+@pytest.mark.skipif(not NGINX_STREAM_MODULE.exists(), reason="requires nginx with its stream module")
+@pytest.mark.xfail(reason="regions-4: nginx balances connections", raises=AssertionError, strict=True)
+async def test_nginx_sends_requests_with_an_id_to_the_router_that_reaches_the_ledger(tmp_path):
+    address = reserve_address()
+    async with run_stub_router("isolated") as isolated, run_stub_router("peer") as peer:
+        isolated.failing_targets = {"/readyz?ledger"}
+        connector = aiohttp.TCPConnector(force_close=True)
+        with run_proxy(prepare_nginx(tmp_path, address, isolated.address, peer.address)):
+            async with aiohttp.ClientSession(f"http://{address}", connector=connector) as session:
+                await poll_until(lambda: fetch_router_name(session, ID_HEADERS), "peer")
+                router_names = {await fetch_router_name(session, ID_HEADERS) for _ in range(4)}
+    assert router_names == {"peer"}

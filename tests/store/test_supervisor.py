@@ -5,6 +5,7 @@ import contextlib
 import os
 import random
 import signal
+import socket
 import subprocess
 import sys
 
@@ -12,7 +13,7 @@ import msgspec
 import psutil
 import pytest
 
-from spotmesh.config.base import ConfigError
+from spotmesh.config.base import ConfigError, split_address
 from spotmesh.runtime.admin import call_admin
 from spotmesh.store.base import Compare, Put, StoreUnavailableError, read_value
 from spotmesh.store.factory import open_store
@@ -123,6 +124,21 @@ async def test_member_reports_a_host_name_that_resolves_to_loopback(tmp_path, ho
     finally:
         cluster.kill_members(name)
     assert (f"{address} resolves to 127.0.0.1 on this host" in reason) == is_reported
+
+
+@pytest.mark.xfail(reason="upgrades-4", raises=ConnectionRefusedError, strict=True)
+async def test_member_whose_name_resolves_to_loopback_accepts_connections_on_other_addresses(tmp_path):
+    """127.1 stands for the host name, and 127.0.0.2 for the address to which other hosts resolve it."""
+    cluster = SupervisedCluster(tmp_path, use_tls=True)
+    name, members = cluster.names[0], cluster.config.members
+    _, port = split_address(members[name].supervisor_address)
+    members[name] = msgspec.structs.replace(members[name], supervisor_address=f"127.1:{port}")
+    cluster.start_members(name)
+    try:
+        await cluster.wait_for_unready_reason(name, "did not report")
+        socket.create_connection(("127.0.0.2", port), timeout=30).close()
+    finally:
+        cluster.kill_members(name)
 
 
 async def test_missing_executable_is_named(tmp_path):

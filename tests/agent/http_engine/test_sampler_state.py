@@ -154,6 +154,17 @@ async def test_sampled_answer_that_spells_a_special_token_resumes(endpoint):
     assert b"file" in generation.request.transcript and "file" not in str(server.requests)
 
 
+@pytest.mark.xfail(reason="answers-4", raises=AssertionError, strict=True)
+async def test_sampled_answer_that_spells_a_special_token_resumes_although_its_replay_differs():
+    body, options = build_body("chat"), {"script": "One (<|file|>) and so much more"}
+    async with open_server(is_vllm=False, default_seed=RANDOM_SEED, **options) as (server, engine):
+        server.cut_counts = [12]
+        cut = await run_attempts(engine, "chat", body, 1)
+        server.script = "Another sample"
+        resumed = await run_attempts(engine, "chat", body, after=cut)
+    assert resumed.outcome.result() != "not_resumable"
+
+
 @pytest.mark.parametrize(("default_seed", "fields"), [(42, {}), (RANDOM_SEED, {"seed": 7})])
 async def test_seed_of_the_server_or_of_the_client_stays(default_seed, fields):
     async with open_server(is_vllm=False, script="a", default_seed=default_seed) as (server, engine):

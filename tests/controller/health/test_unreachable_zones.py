@@ -306,6 +306,16 @@ def test_full_fleet_that_no_router_reaches_moves_to_an_untried_region(start_worl
     world.run_until(lambda: count_usable_machines(world), 200)
 
 
+@pytest.mark.xfail(reason="zones-1: a router's own fault looks the same", raises=AssertionError, strict=True)
+def test_fleet_at_its_floor_that_no_router_reaches_moves_before_the_silence_timeout(start_world):
+    world = start_world(build_config(2, 3, min_ready_replicas=2, max_replicas=2))
+    for machine in world.list_machines():
+        set_link_count(world, machine.identity.offering.region, 0)
+    world.routers["router"] = {"unready_reason": "no ready replica is reachable"}
+    world.run_for(200)
+    assert count_usable_machines(world)
+
+
 @pytest.mark.parametrize("change", [{"revision": "2"}, {"cordon_region": "r0"}])
 @pytest.mark.parametrize("is_silent", [False, True])
 def test_two_short_outages_delay_no_rollout_or_cordon(start_world, is_silent, change):

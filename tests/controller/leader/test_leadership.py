@@ -128,6 +128,16 @@ def test_machines_have_records_after_a_store_loss_without_any_controller(start_w
     world.run_for(65)
 
 
+@pytest.mark.xfail(reason="fleet-21", strict=True, raises=InvariantError)
+def test_silent_machine_has_a_record_after_a_store_loss_while_listings_time_out(start_world):
+    world = start_world(build_config())
+    world.markets["r0"].machines[0].is_silent = True
+    world.store.restore({})
+    world.timeout_rates["list"] = 1
+    world.restart_controllers()
+    world.run_for(65)
+
+
 @pytest.mark.xfail(reason="known-26", strict=True, raises=AssertionError)
 def test_machine_of_another_deployment_with_the_same_name_keeps_running(start_world):
     world = start_world(build_config())

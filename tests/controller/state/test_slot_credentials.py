@@ -75,6 +75,20 @@ def test_replica_cannot_have_another_machine_terminated_as_its_clone(start_world
     assert other.is_running
 
 
+@pytest.mark.xfail(reason="known-4: a credential proves no machine ID", raises=AssertionError, strict=True)
+def test_replica_cannot_claim_another_machine_id_without_records_and_listings(start_world):
+    world = start_world(build_config(2, 1))
+    own, other = world.list_machines()
+    own.is_silent = other.is_silent = True
+    world.store.restore({})
+    world.timeout_rates["list"] = 1
+    world.restart_controllers()
+    report = change_identity(own.build_report(world.now), machine_id=other.identity.machine_id)
+    send_reports(world, [report], 15)
+    claimed_ids = {record.slot_id: record.machine_id for record in world.read_records()}
+    assert claimed_ids.get(own.identity.slot_id) != other.identity.machine_id
+
+
 @pytest.mark.parametrize("loses_store", [False, True])
 def test_fleet_outlives_a_change_of_the_admin_token(start_world, loses_store):
     world = start_world(build_config(2, 2))
