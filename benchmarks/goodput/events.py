@@ -89,12 +89,9 @@ def stall_workers(fleet, clients, *, share, stall_s, for_s):
     return for_s
 
 
-def starve_processes(fleet, clients, *, for_s, share, stall_s, read_wait_s, refusal_share=0.0):
-    """Agents and workers wait for a CPU for that share of the time, in stalls with a mean of stall_s.
-
-    Workers also read new requests read_wait_s late, and refuse refusal_share of them.
-    """
-    loop, ends_at = fleet.loop, fleet.loop.now + for_s
+def schedule_stalls(loop, processes, *, for_s, share, stall_s):
+    """Each process waits for a CPU for that share of the time, in stalls with a mean of stall_s."""
+    ends_at = loop.now + for_s
 
     def stall_process(process):
         if loop.now < ends_at:
@@ -103,14 +100,37 @@ def starve_processes(fleet, clients, *, for_s, share, stall_s, read_wait_s, refu
             running_s = random.expovariate(share / (1 - share) / stall_s)
             loop.call_later(duration_s + running_s, stall_process, process)
 
+    for process in processes:
+        loop.call_later(random.uniform(0, 3 * stall_s), stall_process, process)
+
+
+def starve_agents(fleet, clients, *, replica_share, for_s, is_local=False, hang_s=0.0, **stall_options):
+    """is_local takes the replicas from the end of the list of regions, so they fill whole geographies.
+
+    With hang_s, a quarter of them finally stop for that long without closing their links, and then die.
+    """
+    regions = list(fleet.scenario.regions)
+    machines = random.sample(fleet.machines, len(fleet.machines))
+    if is_local:
+        machines.sort(key=lambda machine: -regions.index(machine.entry.region))
+    machines = machines[: round(replica_share * len(machines))]
+    schedule_stalls(fleet.loop, machines, for_s=for_s, **stall_options)
+    for machine in machines[::4] if hang_s else ():
+        fleet.loop.call_later(for_s, setattr, machine, "paused_until", fleet.loop.now + for_s + hang_s + 1)
+        fleet.loop.call_later(for_s + hang_s, machine.reclaim, 0)
+    return for_s + hang_s
+
+
+def starve_processes(fleet, clients, *, for_s, read_wait_s, refusal_share=0.0, **stall_options):
+    """All agents and workers stall. Workers also read requests read_wait_s late, and refuse refusal_share."""
+
     def set_backlogs(wait_s, refused_share):
         for worker in fleet.workers:
             worker.read_wait_s, worker.refusal_share = wait_s, refused_share
 
-    for process in (*fleet.machines, *fleet.workers):
-        loop.call_later(random.uniform(0, 3 * stall_s), stall_process, process)
+    schedule_stalls(fleet.loop, (*fleet.machines, *fleet.workers), for_s=for_s, **stall_options)
     set_backlogs(read_wait_s, refusal_share)
-    loop.call_at(ends_at, set_backlogs, 0.0, 0.0)
+    fleet.loop.call_later(for_s, set_backlogs, 0.0, 0.0)
     return for_s
 
 
@@ -137,6 +157,14 @@ EVENTS = {
     "stall-workers": partial(stall_workers, share=1 / 6, stall_s=1.0, for_s=20),
     "starve-host": partial(starve_host, for_s=20),
     "pause-hosts": partial(pause_hosts, host_count=2, for_s=28),
+    "starve-few": partial(starve_agents, replica_share=0.08, for_s=60, share=0.6, stall_s=0.2),
+    "starve-geography": partial(
+        starve_agents, replica_share=0.25, for_s=40, is_local=True, share=0.75, stall_s=0.3
+    ),
+    "starve-all": partial(starve_agents, replica_share=1.0, for_s=30, share=0.4, stall_s=0.1),
+    "starve-then-hang": partial(
+        starve_agents, replica_share=0.17, for_s=15, hang_s=6, share=0.75, stall_s=0.3
+    ),
     "starve-processes": partial(starve_processes, for_s=25, share=0.7, stall_s=0.13, read_wait_s=0.3),
     "slow-workers": partial(starve_processes, for_s=40, share=1 / 3, stall_s=0.04, read_wait_s=0.4),
     "refusing-workers": partial(

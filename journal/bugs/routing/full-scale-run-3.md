@@ -9,14 +9,15 @@ The `link_silent` lines all come from us-east's routers.
 
 | Finding | Cause | State |
 | --- | --- | --- |
-| 224 refusals without `Retry-After` | A starved agent rejected the request after the router had sent the response head, which it does after 3 s. The router then refused it with an error event. All 17 sampled cases were at Asia's routers, after 3.0 to 7.1 s. | See below |
+| 224 refusals without `Retry-After` | A starved agent rejected the request after the router had sent the response head, which it does after 3 s. The router then refused it with an error event. All 17 sampled cases were at Asia's routers, after 3.0 to 7.1 s. | Fixed, see below |
 | 431 `interrupted` requests | 233 were due within 10 s of the two router kills, which broke 238 connections. The 13 sampled ones had no response head, so the transport began a new attempt. The checker names a bad request after its first attempt. The other 198 match the refusals above in number. | No cause of its own was found |
 | 56 `replica_unreachable` | It is the reply to an attach-only reconnect, which the client repeats elsewhere. All came 2 to 3 s after a router was killed, for replicas in Asia. 22 of these answers were then continued on another replica. No attempt in the run ended as `reconnect_failed`. | As designed |
 | 5 streams with an error event | Not identified in the sample. Apart from refusals and reconnects, routers logged only the three 409 codes. Of the 59 sampled error events after output, 56 were due at 273 to 394 s, while the ledger stalled. So a claim's verdict probably came after the output had begun. | Open |
 
-**The proposed fix for the refusals, not merged.** A stream that has its response head is no longer refused. It becomes a resume, and so uses the agents' own limits.
-Its first token is late, but the client gets its answer. If no replica has a free stream even then, it fails like any other resume.
-In virtual time, an agent that reads its link 3.5 s late reproduces the fault, and the request completes with the fix.
+**The fix for the refusals.** A stream that has its response head is no longer refused. It becomes a resume, and so uses the agents' own limits.
+Its first token is late, but the client gets its answer. While no replica has a free stream it waits, up to `stall_timeout_s`. Before, a resume without a first token failed at the TTFT target, also with a head.
+That opens no way around admission: the router has admitted the request, it is charged to the resume budget, and the agent queues it behind new requests.
+In virtual time, an agent that reads its link 3.5 s late reproduces the fault. A link that is silent in both directions usually does not, because even an attempt to move a stream marks it as a resume.
 
 ## Late first tokens in us-east
 

@@ -185,6 +185,15 @@ class Resumer:
             self._refuse_stream(stream)
 
     def _refuse_stream(self, stream: Stream) -> None:
+        """A response that has its head can carry no Retry-After, so it continues as a resume.
+
+        The resume budget limits these, and agents give their prefill only the time that new requests leave.
+        """
+        if stream.has_head:
+            self._queue.pop(stream, None)
+            stream.mark_as_resume()
+            self.resume_stream(stream, "rejected", is_charged=True)
+            return
         stream.count_event("late_refusals")
         stream.count_event("refused")
         stream.fail(errors.OVER_CAPACITY)
@@ -287,7 +296,7 @@ class Resumer:
                 has_room = _has_stream_room(self._balancer.links)
             is_late = (
                 stream.request.is_streaming
-                and not stream.has_first_token
+                and not (stream.has_first_token or stream.has_head)
                 and stream.admitted_at < expired_before
             )
             if self._balancer.should_evict(stream):

@@ -118,6 +118,9 @@ class Assignment:
             self.failures.queued_s = 0.0
         return self.failures
 
+    def mark_as_resume(self) -> None:
+        self.is_resume = True
+
     def count_lost_replica(self) -> None:
         self.lost_replica_count += 1
 
