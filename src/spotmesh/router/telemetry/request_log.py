@@ -75,6 +75,7 @@ class RequestLog:
             "region": event.region or None,
             "key_id": format_key_id(event.api_key_id) if event.api_key_id else None,
             "prompt_tokens": event.prompt_token_count,
+            "is_estimate": None if event.prompt_token_count is None else True,
             "elapsed_s": None if event.elapsed_s is None else round(event.elapsed_s, 3),
             "ttft_s": None if event.ttft_s is None else round(event.ttft_s, 3),
         }
