@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 from spotmesh.config.security import CertificateConfig
 from spotmesh.router.http.client_hello import should_require_p256
-from spotmesh.runtime.credentials import create_tls_context
+from spotmesh.runtime.credentials import FileContents, create_tls_context
 from spotmesh.runtime.reload import register_reloader
 
 NICENESS_INCREMENT = 5
@@ -35,15 +35,17 @@ def clear_tls_error(error: OSError) -> None:
 class ClientTls:
     """Python can restrict a context only to a single curve, so each client's hello selects one of two."""
 
-    def __init__(self, config: CertificateConfig) -> None:
+    def __init__(self, config: CertificateConfig, files: FileContents | None = None) -> None:
         self._config = config
+        self._files = files
         self._create_contexts()
         register_reloader(self, ClientTls._create_contexts)
 
     def _create_contexts(self) -> None:
         """A context that was reloaded in place would also keep a certificate with another type of key."""
         self.default_context, self.p256_context = (
-            create_tls_context(self._config, is_server=True, reloads=False) for _ in range(2)
+            create_tls_context(self._config, is_server=True, reloads=False, files=self._files)
+            for _ in range(2)
         )
         self.p256_context.set_ecdh_curve("prime256v1")
         for context in (self.default_context, self.p256_context):

@@ -28,6 +28,7 @@ from spotmesh.router.process.controller_links import ControllerLinks
 from spotmesh.router.process.isolation_monitor import UPTIMES_PATH, IsolationMonitor
 from spotmesh.router.process.limit_exchange import KEY_USAGE_PATH, LimitExchange
 from spotmesh.router.process.peer_weights import WEIGHT_PATH, PeerWeights, fetch_weight, list_peer_addresses
+from spotmesh.router.process.secret_files import SecretFiles
 from spotmesh.router.process.startup_checks import check_worker_cpus, claim_addresses
 from spotmesh.router.process.weight_port import (
     DRAIN_ANNOUNCEMENT_S,
@@ -65,11 +66,20 @@ class Supervisor:
         self._config = config
         self._name = name
         self._router = config.routers[name]
+        self._secret_files = SecretFiles(
+            config.security, self._router.tls, lambda files: self._broadcast_change(ReloadCertificates(files))
+        )
         self._credentials = load_credentials(config.security)
         self._key_grants = KeyGrants(config.security.api_keys_file)
         self._draining = asyncio.Event()
         self._pool = WorkerPool(
-            config, name, self._credentials, loop_factory, self._get_initial_messages, self._add_report
+            config,
+            name,
+            self._credentials,
+            self._secret_files.contents,
+            loop_factory,
+            self._get_initial_messages,
+            self._add_report,
         )
         self._limits = LimitExchange(config, name, self._pool.broadcast)
         self._pool.on_usages = self._limits.add_worker_usages
@@ -103,7 +113,7 @@ class Supervisor:
         """Serve until cancelled, then wait for the workers to finish their streams."""
         with contextlib.ExitStack() as stack:
             self._certificate_expiry.read_files()
-            register_reloader(self, Supervisor._reload_certificates)
+            register_reloader(self._certificate_expiry, CertificateExpiry.read_files)
             claim_addresses(self._config, self._name, self._credentials.cluster_token, stack)
             check_worker_cpus(self._config, self._name)
             if self._usage:
@@ -144,10 +154,6 @@ class Supervisor:
         self._planner.set_config(config, self._name)
         if self._directory.is_loaded:
             self._publish_update(DirectoryUpdate([], []))
-
-    def _reload_certificates(self) -> None:
-        self._broadcast_change(ReloadCertificates())
-        self._certificate_expiry.read_files()
 
     def _broadcast_change(self, message: SupervisorMessage) -> None:
         self._changes[type(message)] = message

@@ -42,7 +42,7 @@ from spotmesh.router.telemetry.messages import (
     WorkerReport,
 )
 from spotmesh.router.telemetry.usage_buffer import create_buffer
-from spotmesh.runtime.credentials import load_credentials, read_secrets
+from spotmesh.runtime.credentials import FileContents, load_credentials, read_secrets
 from spotmesh.runtime.deadline_timer import DeadlineTimer
 from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory, run_process
@@ -66,8 +66,16 @@ class _SupervisorLink(Link[SupervisorMessage]):
     decoder = msgspec.msgpack.Decoder(SupervisorMessage)
     max_silent_intervals = sys.maxsize
 
-    def __init__(self, config: ServiceConfig, api: Api, subset: LinkSubset, limiter: RateLimiter) -> None:
+    def __init__(
+        self,
+        config: ServiceConfig,
+        api: Api,
+        subset: LinkSubset,
+        limiter: RateLimiter,
+        files: dict[str, bytes],
+    ) -> None:
         super().__init__()
+        self._files = files
         self._limiter = limiter
         limiter.schedule_report = DeadlineTimer(self._send_usages).schedule_within
         self._config = config
@@ -90,6 +98,7 @@ class _SupervisorLink(Link[SupervisorMessage]):
             self._api.set_config(config)
             self._subset.set_config(config)
         elif isinstance(message, ReloadCertificates):
+            self._files.update(message.files)
             reload_certificates()
         else:
             self.has_directory = True
@@ -101,16 +110,22 @@ class _SupervisorLink(Link[SupervisorMessage]):
 
 class Worker:
     def __init__(
-        self, config: ServiceConfig, name: str, index: int, group: SiblingGroup | None = None
+        self,
+        config: ServiceConfig,
+        name: str,
+        index: int,
+        group: SiblingGroup | None = None,
+        files: FileContents | None = None,
     ) -> None:
+        files = dict(files or {})
         self._router = router = config.routers[name]
-        self._credentials = load_credentials(config.security)
-        self._tls = ClientTls(router.tls) if router.tls else None
+        self._credentials = load_credentials(config.security, files)
+        self._tls = ClientTls(router.tls, files) if router.tls else None
         self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials, name))
         self.dispatcher.residency.router_region = router.region
         if config.usage_records is not None:
             self.dispatcher.usage_recorder = UsageRecorder(create_buffer(config.usage_records, name))
-        admin_token = read_secrets(config.security.admin_token_file)[0]
+        admin_token = read_secrets(config.security.admin_token_file, files)[0]
         self._backups = CheckpointBackups(
             self.dispatcher.ledger, self.dispatcher.links, config.name, admin_token
         )
@@ -122,7 +137,9 @@ class Worker:
         self._api = Api(config, self.dispatcher, CursorCodec(admin_token))
         self._api.completions.is_behind_balancer = router.weight_port is not None
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
-        self._supervisor = _SupervisorLink(config, self._api, self._subset, self.dispatcher.rate_limiter)
+        self._supervisor = _SupervisorLink(
+            config, self._api, self._subset, self.dispatcher.rate_limiter, files
+        )
         self._maintain_overflow_links = partial(
             maintain_overflow_links, config, name, self._credentials, self.dispatcher
         )
@@ -303,12 +320,13 @@ def run_worker(
     name: str,
     index: int,
     group: SiblingGroup,
+    files: FileContents,
     supervisor_socket: socket.socket,
     loop_factory: LoopFactory,
     watchdog_timeout_s: int,
 ) -> None:
     async def serve_worker() -> None:
-        worker = Worker(config, name, index, group)
+        worker = Worker(config, name, index, group, files)
         # It blocks the event loop, so it is only for a worker that has the process to itself.
         PollPacer(worker.dispatcher.admission.poller, worker.dispatcher.send_queue)
         collect_garbage()

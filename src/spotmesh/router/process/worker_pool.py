@@ -18,7 +18,7 @@ from spotmesh.router.process.siblings import SiblingGroup
 from spotmesh.router.process.worker import run_worker
 from spotmesh.router.telemetry.messages import SupervisorMessage, WorkerMessage, WorkerReport
 from spotmesh.router.telemetry.summary import DRAINING_REASON
-from spotmesh.runtime.credentials import Credentials
+from spotmesh.runtime.credentials import Credentials, FileContents
 from spotmesh.runtime.link import Link, attach_link
 from spotmesh.runtime.process import LoopFactory
 
@@ -78,6 +78,7 @@ class WorkerPool:
         config: ServiceConfig,
         name: str,
         credentials: Credentials,
+        files: FileContents,
         loop_factory: LoopFactory,
         get_initial_messages: Callable[[], Iterable[SupervisorMessage]],
         on_report: Callable[[WorkerReport], None],
@@ -90,6 +91,7 @@ class WorkerPool:
         self._config = config
         self._name = name
         self._credentials = credentials
+        self._files = files
         self._loop_factory = loop_factory
         self._workers: dict[_WorkerLink, BaseProcess] = {}
         self._group: SiblingGroup | None = None
@@ -138,6 +140,7 @@ class WorkerPool:
                     self._name,
                     index,
                     group,
+                    self._files,
                     worker_socket,
                     self._loop_factory,
                     WATCHDOG_TIMEOUT_S,

@@ -39,7 +39,8 @@ class LiveSettings(msgspec.Struct, tag=True):
 
 
 class ReloadCertificates(msgspec.Struct, tag=True):
-    """A signal would end a worker that is still starting."""
+    files: dict[str, bytes]
+    """By path. The supervisor has validated them."""
 
 
 class WorkerReport(msgspec.Struct, tag=True):
