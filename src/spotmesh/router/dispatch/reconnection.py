@@ -1,11 +1,12 @@
 """Serves the clients that come with a cursor."""
 
+import asyncio
 import math
 import time
 from collections.abc import Callable
 from functools import partial
 
-from spotmesh.protocol.frames import Abandon, Cut
+from spotmesh.protocol.frames import Abandon, Attach, Cut
 from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router import errors
 from spotmesh.router.auth.residency import Residency
@@ -34,6 +35,8 @@ class Reconnector:
         self._residency = residency
         self._dials: dict[str, tuple[float, list[LinkCallback]]] = {}
         """By slot ID: the deadline, and the callers that wait."""
+        self._batches: dict[str, list[ResumableStream]] = {}
+        """By slot ID: the streams that have reconnected in this iteration of the event loop."""
 
     def supersede_stream(self, reconnect: Reconnect) -> None:
         """End this worker's earlier exchange with the same cursor. Raise ApiError if it has a later one."""
@@ -44,7 +47,11 @@ class Reconnector:
         previous.cut_exchange()
 
     def attach_stream(self, stream: ResumableStream, replica: ReplicaEntry) -> None:
-        self._request_link(replica, partial(self._continue_attach, stream))
+        """Thousands come together when a router dies, so a replica gets one write per iteration for all."""
+        if (batch := self._batches.get(replica.slot_id)) is None:
+            batch = self._batches[replica.slot_id] = []
+            asyncio.get_running_loop().call_soon(self._attach_batch, replica)
+        batch.append(stream)
 
     def abandon_answer(self, reconnect: Reconnect) -> None:
         cursor = reconnect.cursor
@@ -67,9 +74,17 @@ class Reconnector:
         for slot_id in [slot_id for slot_id, (deadline, _) in self._dials.items() if deadline <= now]:
             self.handle_dial_result(slot_id, None)
 
-    def _continue_attach(self, stream: ResumableStream, link: ReplicaLink | None) -> None:
+    def _attach_batch(self, replica: ReplicaEntry) -> None:
+        self._request_link(replica, partial(self._continue_batch, self._batches.pop(replica.slot_id)))
+
+    def _continue_batch(self, streams: list[ResumableStream], link: ReplicaLink | None) -> None:
+        messages = [message for stream in streams if (message := self._continue_attach(stream, link))]
+        if link is not None and messages:
+            link.send_together(messages)
+
+    def _continue_attach(self, stream: ResumableStream, link: ReplicaLink | None) -> Attach | None:
         if stream.state is State.ENDED:
-            return
+            return None
         with stream.isolate_errors():
             if link is None or link.health.silent_s > SILENCE_TIMEOUT_S:
                 self._resumer.continue_from_client(stream)
@@ -78,7 +93,8 @@ class Reconnector:
                 link.send(Abandon(stream.reconnect.cursor.handle))
                 self._resumer.handle_cut(stream, link, Cut(0, "not_retained"))
             else:
-                link.attach_stream(stream)
+                return link.attach_stream(stream)
+        return None
 
     def _request_link(self, replica: ReplicaEntry, callback: LinkCallback) -> None:
         """Call back with the replica's link, or with None if it cannot be reached."""

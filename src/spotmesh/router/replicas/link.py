@@ -17,6 +17,7 @@ import msgspec
 from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.frames import (
     AgentFrame,
+    Attach,
     Attached,
     Cancel,
     CountTokens,
@@ -167,10 +168,11 @@ class ReplicaLink(Link[AgentFrame]):
             )
         )
 
-    def attach_stream(self, stream: ResumableStream) -> None:
+    def attach_stream(self, stream: ResumableStream) -> Attach:
+        """Return the message, which the caller must send before it yields to the event loop."""
         stream_id = next(self._stream_ids)
         self.streams[stream_id] = stream
-        self.send(stream.attach_retained(self, stream_id))
+        return stream.attach_retained(self, stream_id)
 
     def count_tokens(
         self, request: CompletionRequest, on_reply: Callable[[Response | Cut], None]
