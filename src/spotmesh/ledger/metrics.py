@@ -46,5 +46,6 @@ def collect_metrics(service: LedgerService) -> Iterator[Metric]:
         ("forwarding", "1 while this standby forwards commits to the writer.", service.forwarder.is_served),
         ("worker_links", "Open links from router workers.", len(service.sessions)),
         ("store_latency_seconds", "Moving average of an append or a poll.", service.health.latency_s),
+        ("loop_delay_seconds", "How late timers run, over 5 s.", service.handover.loop_delay.current_s),
     ):
         yield GaugeMetricFamily(PREFIX + name, description, value)

@@ -2,7 +2,8 @@
 
 The *active* server is the one that wrote the last batch. A standby takes over, by appending, once most of
 its responsive workers have selected it. If fewer have, or another writer proves to be alive, it forwards
-their commits instead (forwarding.py), and takes over only if no writer appends those.
+their commits instead (forwarding.py), and takes over only if no writer appends those. A writer that is short
+of CPU time asks a standby to take over (handover.py).
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from spotmesh.ledger.cloud_clock import CloudClock
 from spotmesh.ledger.cold_start import ColdStartCheck
 from spotmesh.ledger.format import MAX_BATCH_RECORDS
 from spotmesh.ledger.forwarding import ForwardedCommits, Forwarder
+from spotmesh.ledger.handover import Handover
 from spotmesh.ledger.importer import Importer
 from spotmesh.ledger.layout import IMPORTING
 from spotmesh.ledger.log import RequestLog
@@ -31,6 +33,7 @@ from spotmesh.ledger.timing import (
 )
 from spotmesh.ledger.witness import Witness
 from spotmesh.protocol.ledger import (
+    ClockState,
     ServerState,
 )
 from spotmesh.store.base import Store, StoreUnavailableError
@@ -75,6 +78,7 @@ class LedgerService:
         self.is_seal_requested = False
         self.health = StoreHealth()
         self.status = StatusReporter(log, self.health, self.sessions)
+        self.handover = Handover(store, name, log, self.health, self.sessions)
         self._worker_count = worker_count
         self._checkpoint_deadline = time.monotonic() + CHECKPOINT_TIMEOUT_S
         self._has_work = asyncio.Event()
@@ -90,6 +94,7 @@ class LedgerService:
             asyncio.create_task(self._cold_start.run()),
             asyncio.create_task(self.forwarder.run(self._should_forward, self._reply_throttle.schedule)),
             asyncio.create_task(self._forwarded.run(self._should_accept_forwarded, self._has_work.set)),
+            asyncio.create_task(self.handover.run(self._can_take_over, self._has_work.set)),
         ]
         try:
             if importer:
@@ -137,7 +142,9 @@ class LedgerService:
         """Also tell idle workers of the last commit, so that they can show a rollback."""
         announced_commit = None
         for tick in itertools.count():
+            start_time = time.monotonic()
             await asyncio.sleep(TICK_S)
+            self.handover.loop_delay.record_tick(TICK_S, time.monotonic() - start_time, self.log.is_writer)
             self._update_state()
             is_due = tick % ANNOUNCEMENT_TICKS == 0 and self.status.state is ServerState.ACTIVE
             if is_due and self.log.last_commit != announced_commit:
@@ -197,6 +204,8 @@ class LedgerService:
             self._is_seal_due() and (self.log.is_writer or not self.sessions)
         ):
             return True
+        if self.log.is_writer and self.handover.is_suspended:
+            return False
         if self.log.is_writer and self._cold_start.is_trusted:
             is_idle_append_due = self.log.get_idle_s() > IDLE_APPEND_INTERVAL_S
             has_commits = self.attempts.has_writes() or self._forwarded.has_messages
@@ -218,8 +227,16 @@ class LedgerService:
         return 2 * sum(votes) > len(votes)
 
     def _should_take_over(self) -> bool:
-        return self.forwarder.is_overdue or (
-            self._is_selected_by_majority() and not self.forwarder.is_yielding
+        is_elected = self._is_selected_by_majority() and not self.forwarder.is_yielding
+        return is_elected or self.forwarder.is_overdue or self.handover.is_successor
+
+    def _can_take_over(self) -> bool:
+        """Whether this standby could append at once, and the workers would then stay with it."""
+        return (
+            self.status.state is ServerState.STANDBY
+            and self._cold_start.is_trusted
+            and self.log.get_clock_state() is ClockState.CURRENT
+            and not (self._needs_witness or self._cloud_clock.is_pending or self._is_awaiting_checkpoints())
         )
 
     def _should_forward(self) -> bool:
