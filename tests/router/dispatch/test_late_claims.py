@@ -1,0 +1,90 @@
+"""Of two streams with one ID that have both begun, one completes, whatever their claims' late verdicts."""
+
+import asyncio
+import itertools
+
+import httpx2
+import pytest
+
+from spotmesh.protocol.ledger import Verdict
+from tests.router.dispatch.test_reconnection import FIELDS
+from tests.support.data_plane import wait_until
+from tests.support.router_pair import ManualClient, start_router_pair
+from tests.support.scripted_engine import ScriptedEngine
+
+LATE_VERDICTS = (Verdict.GRANTED, Verdict.IN_PROGRESS, None)
+"""Two servers may each grant or refuse a different attempt, so every pair is possible."""
+
+
+class PlainClient(ManualClient):
+    async def run_exchange(self, router):
+        async with (
+            httpx2.AsyncClient(transport=httpx2.AsyncHTTPTransport(verify=False), timeout=30) as client,
+            client.stream("POST", router.url + self.path, headers=self.headers, content=self.body) as reply,
+        ):
+            try:
+                async for data in reply.aiter_raw():
+                    self.events += data
+            except httpx2.RemoteProtocolError:
+                assert b'"error"' in self.events
+
+
+class BegunStream:
+    """Its claim never reaches the ledger, and the test supplies the verdict."""
+
+    tokens = itertools.count(1)
+
+    async def start(self, router, engine, client):
+        def withhold_claim(_, on_verdict):
+            self.on_claim_verdict = on_verdict
+            return next(self.tokens)
+
+        router.dispatcher.ledger.claim, self.client = withhold_claim, client
+        generation_count, self.exchange = len(engine.generations), client.start_exchange(router)
+        await wait_until(lambda: len(engine.generations) > generation_count)
+        self.generation = engine.generations[-1]
+        self.generation.add_text("one ")
+        await wait_until(lambda: b"one " in client.events)
+        return self
+
+    async def finish(self):
+        self.generation.finish()
+        await self.exchange
+        return b"[DONE]" in self.client.events
+
+
+@pytest.fixture(autouse=True)
+def send_output_before_the_claim(monkeypatch):
+    monkeypatch.setattr("spotmesh.router.streams.stream.CLAIM_TIMEOUT_S", 0)
+
+
+@pytest.mark.parametrize("client_type", [PlainClient, ManualClient])
+@pytest.mark.parametrize("verdicts", list(itertools.product(LATE_VERDICTS, repeat=2)), ids=str)
+async def test_first_stream_to_finish_completes_and_the_other_fails(tmp_path, client_type, verdicts):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        streams = [
+            await BegunStream().start(router, engine, client_type(FIELDS))
+            for router in (pair.first, pair.second)
+        ]
+        for stream, verdict in zip(streams, verdicts, strict=True):
+            if verdict is not None:
+                stream.on_claim_verdict(verdict)
+        assert await streams[0].finish()
+        await wait_until(lambda: not pair.first.dispatcher.ledger.has_pending_revocations)
+        assert not await streams[1].finish()
+        assert b"request_completed" in streams[1].client.events
+
+
+@pytest.mark.parametrize("client_type", [PlainClient, ManualClient])
+async def test_stream_completes_although_an_abandoned_attempt_holds_the_claim(tmp_path, client_type):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        ledger, holder_verdict = pair.first.dispatcher.ledger, asyncio.Future()
+        claim = ledger.claim
+        stream = await BegunStream().start(pair.first, engine, client_type(FIELDS))
+        (key,), late_verdict = [item.key for item in pair.first.dispatcher.streams], asyncio.Future()
+        pair.second.dispatcher.ledger.claim(key, holder_verdict.set_result)
+        assert await holder_verdict is Verdict.GRANTED
+        claim(key, late_verdict.set_result)
+        assert await late_verdict is Verdict.IN_PROGRESS
+        stream.on_claim_verdict(late_verdict.result())
+        assert await stream.finish()
