@@ -45,11 +45,34 @@ This does not lower the server's CPU time. With more appends, a saturated loop's
 
 **Failed.** A benchmark with 160 workers and a server limited by SIGSTOP gave no figures on the overloaded machine.
 
+## Handover
+
+A slow writer now gives its role to a standby. [The reference](../../../docs/reference/ledger.md#handovers) has the rules. Only the last option of each table was built.
+
+| Who decides | Verdict |
+| --- | --- |
+| Workers compare the delays in `Status` | Workers of 0.3.0 would keep voting for the writer, and a split vote ends in forwarding. |
+| The slow writer reports `STALLED` | Every release leaves it, but for the first standby, which may be as slow. With three slow servers, none would serve. |
+| A standby that sees few appends takes over | It cannot tell a slow writer from a slow store. And it must win a compare against a writer that appends without a gap. |
+| The writer collects offers through the store, names a successor, and suspends its appends | Chosen. Workers of every release already follow the latest head, so no message on their links changes. |
+
+| The signal | Verdict |
+| --- | --- |
+| Steal time, or the wait in the run queue | Each shows one cause. A quota above a standby's load shows in neither until that server is the writer. |
+| The latency of appends | It includes the store, which a handover does not change. |
+| The event loop's delay, and each server's memory of its own delay as the writer | Chosen. A standby always looks faster, so it may be tried once. The memory prevents a second try for minutes. |
+
+Safety is unchanged, because these messages only decide when a server tries an append. `tests/ledger/test_handover.py` runs real servers and clients in virtual time, under random pauses and late writes.
+It also lets every standby act as the successor at once. No ID is granted twice, and the same run fails without the compare.
+
+**Two mistakes in the first version.** A server that had just started had no samples, and offered a delay of 0. And the writer's loop delay was counted twice when it compared store latencies, so a distant standby was named.
+
+**Limits.** A slow writer of 0.3.0 is not left. The successor has no soft claims until the workers repeat them, as after any failover, so [a duplicate can begin](late-claim-verdicts.md) in that moment.
+
 ## What remains
 
 | Proposal | Expected gain | Risk |
 | --- | --- | --- |
-| Leave a slow writer. Each server reports its loop's delay in `Status`, and workers select a standby whose delay has been far lower for several seconds. | The only one that removes the trigger. | A standby has a third of the writer's load, so it always looks faster. Compare the share of time spent waiting for a CPU, and hold off after each change. |
 | While the loop is late, answer claims only together with an append's verdicts. | At iterations over 70 ms, each one now writes to every worker. This would leave one write per append. | Claims wait for the append. |
 | Send the transaction from a thread. | One of the remaining four iterations. | A second gRPC channel, and contention for the GIL. |
 | Add a shard at this rate. | Half of each writer's cost per ID. | None, but the cost per link stays. |
