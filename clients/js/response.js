@@ -11,12 +11,20 @@ const END_COMMENT = ": spotmesh-end";
 const ERROR_COMMENT = ": spotmesh-error";
 const REDIRECT_COMMENT = ": spotmesh-redirect";
 const RECEIPT_PREFIX = ": spotmesh-receipt ";
+const PART_PREFIX = ": spotmesh-part ";
 const LOST_PREFIX = ": spotmesh-lost ";
 const KEEP_ALIVE_COMMENT = ": keep-alive";
 /** Each router tries several replicas, and the request may be what makes them fail. */
 const MAX_REDIRECTS = 2;
 
 const encoder = new TextEncoder();
+
+function decodeBase64(text) {
+  const characters = atob(text);
+  const bytes = new Uint8Array(characters.length);
+  for (let index = 0; index < bytes.length; index++) bytes[index] = characters.charCodeAt(index);
+  return bytes;
+}
 
 /** The caller receives only whole records, so the cursor and the transcript describe exactly its text. */
 export class ResumableResponse {
@@ -43,6 +51,11 @@ export class ResumableResponse {
   #decoder = new TextDecoder();
   #partialBlock = [];
   #pendingEvents = "";
+  #laterReceipts = [];
+  /** The replies to the earlier receipts. The caller gets them only if the last one completes. */
+  #endParts = [];
+  /** A part may end inside a character. */
+  #partDecoder = new TextDecoder();
 
   constructor(requestBody, isIdReplaceable) {
     this.#idSuffix = isIdReplaceable ? ".replaceable" : "";
@@ -63,7 +76,7 @@ export class ResumableResponse {
 
   /** Returns the Spotmesh-Resume header and the body of the next request. */
   beginExchange(isAttachOnly, canFailOver) {
-    const isRetry = !this.hasNewReceipt;
+    const isRetry = !this.hasNewReceipt || this.#endParts.length > 0;
     this.reply = null;
     this.hasNewReceipt = this.isRedirected = false;
     this.#initialPosition = [this.cursor, this.#offset];
@@ -119,9 +132,13 @@ export class ResumableResponse {
     } else if (block.startsWith(RENEWAL_PREFIX)) {
       this.cursor = block.slice(RENEWAL_PREFIX.length);
     } else if (block.startsWith(RECEIPT_PREFIX)) {
-      this.receipt = block.slice(RECEIPT_PREFIX.length);
+      [this.receipt, ...this.#laterReceipts] = block.slice(RECEIPT_PREFIX.length).split(" ");
       this.hasNewReceipt = true;
       return this.#takeEvents();
+    } else if (block.startsWith(PART_PREFIX) && this.#laterReceipts.length) {
+      this.#endParts.push(this.#partDecoder.decode(decodeBase64(block.slice(PART_PREFIX.length)), { stream: true }));
+      this.receipt = this.#laterReceipts.shift();
+      this.hasNewReceipt = true;
     } else if (block.startsWith(LOST_PREFIX)) {
       this.lostReplicaCount = Number(block.slice(LOST_PREFIX.length));
     } else if (block === REDIRECT_COMMENT && this.#redirectCount < MAX_REDIRECTS) {
@@ -130,11 +147,12 @@ export class ResumableResponse {
     } else if ([END_COMMENT, ERROR_COMMENT, REDIRECT_COMMENT].includes(block)) {
       this.isComplete = block === END_COMMENT;
       this.hasErrorEvent = block !== END_COMMENT;
-      return this.#takeEvents();
+      return (this.isComplete ? this.#endParts.join("") : "") + this.#takeEvents();
     } else if (block.startsWith(REPLY_PREFIX)) {
       const headEnd = block.indexOf(REPLY_BODY_PREFIX);
       const [status, headers] = JSON.parse(block.slice(REPLY_PREFIX.length, headEnd));
-      this.setReply({ status, headers, body: block.slice(headEnd + REPLY_BODY_PREFIX.length) });
+      const parts = status === 200 ? this.#endParts.join("") : "";
+      this.setReply({ status, headers, body: parts + block.slice(headEnd + REPLY_BODY_PREFIX.length) });
     } else if (block === KEEP_ALIVE_COMMENT) {
       return block + BLOCK_END;
     }

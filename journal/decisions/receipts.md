@@ -57,9 +57,24 @@ A non-streaming reply crosses the network three times.
 Now drop the marker and all later messages to and from the client. The service sees the same as in a run in which the marker arrived and the client then vanished, so it may not free the ID.
 An acknowledgment of the marker only moves the argument to that message. So a client that dies, or gives up, between the commit and the marker can use up its ID. One that keeps its receipt for up to an hour cannot.
 
-**An end that does not fit into a request.** Its receipt would exceed `limits.max_body_bytes`, 16 MiB by default. It is committed at once, and relies on the replica as before. This is a limit of this design, and not a proven one.
+## An end that does not fit into a request
+
+At first, an end whose receipt exceeded `limits.max_body_bytes` was committed at once, and was lost if its replica and router then failed. Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Exempt receipts from the limit | No change of the clients. But a proxy has a limit too, and its 413 would lose every such answer, even without a failure. |
+| Compress the receipt | It only moves the limit. |
+| The client holds the ciphertext, and the commit returns its key | The end would cross the network once. But the Python transport would need a cipher library, and a browser has WebCrypto only on secure pages. |
+| Send all but the last bytes in clear text | Two duplicates would both receive a tool call's bytes. |
+| Several receipts, each with a part of the end | Chosen. Routers keep no state, and each transport grew by about ten lines. |
+
+Every part is committed like a whole end, under the same tokens. So the first part that is sent excludes all other answers, and any router returns any later part.
+The last receipt has an empty end, so a client never parses a block that begins in the middle of an event. The cost is one commit and one round trip per 12 MiB.
+A limit below about 300 bytes holds no receipt at all, and such a service still commits at once.
 
 ## The model
 
 `tests/router/streams/reconnect_model.py` has receipts, both kinds of token, and a client that replays another's cursor or receipt.
 Its property `recoverable` is now: if any answer of a caller holds the ID, one more exchange completes it, with no replica. Five broken variants violate that, among them each of the forms above.
+With `has_parts`, holding a part counts as a completion. The variants that send a part without a grant, or revoke after it, violate `one_completion`.

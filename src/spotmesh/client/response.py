@@ -1,5 +1,6 @@
 """Joins a chain of HTTP exchanges into one response. Performs no I/O."""
 
+import base64
 import json
 from typing import NamedTuple
 
@@ -17,7 +18,9 @@ from spotmesh.protocol.envelope import (
     LOST_PREFIX,
     LOST_SUFFIX,
     NEW_RESPONSE,
+    PART_PREFIX,
     RECEIPT_PREFIX,
+    RECEIPT_SEPARATOR,
     REDIRECT_COMMENT,
     RENEWAL_PREFIX,
     REPLACEABLE_SUFFIX,
@@ -65,6 +68,9 @@ class ResumableResponse:
         self._initial_position = ("", 0)
         self._partial_block = bytearray()
         self._pending_events = bytearray()
+        self._later_receipts: list[bytes] = []
+        self._end_parts: list[bytes] = []
+        """The replies to the earlier receipts. The caller gets them only if the last one completes."""
 
     @property
     def has_ended(self) -> bool:
@@ -84,7 +90,8 @@ class ResumableResponse:
     ) -> tuple[str, bytes]:
         """Return the Spotmesh-Resume header and the body of the next request."""
         self.reply, self._initial_position = None, (self.cursor, self.offset)
-        is_retry, self.has_new_receipt, self.is_redirected = not self.has_new_receipt, False, False
+        is_retry = not self.has_new_receipt or bool(self._end_parts)
+        self.has_new_receipt = self.is_redirected = False
         self._partial_block.clear()
         self._pending_events.clear()
         if self.receipt:
@@ -134,19 +141,24 @@ class ResumableResponse:
         elif block.startswith(RENEWAL_PREFIX):
             self.cursor = block[len(RENEWAL_PREFIX) :].decode()
         elif block.startswith(RECEIPT_PREFIX):
-            self.receipt, self.has_new_receipt = block[len(RECEIPT_PREFIX) :], True
+            self.receipt, *self._later_receipts = block[len(RECEIPT_PREFIX) :].split(RECEIPT_SEPARATOR)
+            self.has_new_receipt = True
             return self._take_events()
+        elif block.startswith(PART_PREFIX) and self._later_receipts:
+            self._end_parts.append(base64.b64decode(block[len(PART_PREFIX) :]))
+            self.receipt, self.has_new_receipt = self._later_receipts.pop(0), True
         elif block.startswith(LOST_PREFIX):
             self.lost_replica_count = int(block[len(LOST_PREFIX) :])
         elif block == REDIRECT_COMMENT and self._redirect_count < MAX_REDIRECTS:
             self.is_redirected, self._redirect_count = True, self._redirect_count + 1
         elif block in (END_COMMENT, ERROR_COMMENT, REDIRECT_COMMENT):
             self.is_complete, self.has_error_event = block == END_COMMENT, block != END_COMMENT
-            return self._take_events()
+            return b"".join([*(self._end_parts if self.is_complete else ()), self._take_events()])
         elif block.startswith(REPLY_PREFIX):
             head, _, body = block[len(REPLY_PREFIX) :].partition(REPLY_BODY_PREFIX)
             status, headers = json.loads(head)
-            self.set_reply(Reply(status, headers, body))
+            parts = self._end_parts if status == 200 else ()
+            self.set_reply(Reply(status, headers, b"".join([*parts, body])))
         elif block == KEEP_ALIVE_COMMENT:
             return block + BLOCK_END
         return b""

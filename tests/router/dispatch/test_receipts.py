@@ -235,18 +235,6 @@ async def test_grant_of_one_id_does_not_complete_the_same_answer_under_another(t
         assert client.get_error() == (409, "request_completed")
 
 
-@pytest.mark.parametrize(("size", "has_receipt"), [(500_000, True), (1_000_000, False)])
-async def test_reply_gets_a_receipt_if_that_fits_into_a_request(tmp_path, size, has_receipt):
-    def write_answer(generation):
-        generation.add_text("x" * size)
-        generation.finish()
-
-    engines, limits = [ScriptedEngine(write_answer)], {"max_body_bytes": 1_000_000}
-    async with start_router_pair(tmp_path, engines=engines, limits=limits) as pair:
-        await (client := ManualClient(FIELDS | {"stream": False})).run_exchange(pair.first)
-        assert (len(get_text(client)), bool(client.response.receipt)) == (size, has_receipt)
-
-
 def set_receipt(get_receipt):
     return lambda client: setattr(client.response, "receipt", get_receipt(client.response))
 

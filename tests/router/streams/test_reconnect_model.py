@@ -13,6 +13,7 @@ from tests.router.streams.reconnect_model import (
 QUICK_BOUNDS = [
     Bounds(1, 1, 0, 1),
     Bounds(1, 1, 1, 0),
+    Bounds(1, 1, 0, 0, has_parts=True),
     Bounds(2, 1, 0, 1, has_receipts=False),
     Bounds(1, 1, 1, 0, has_receipts=False),
 ]

@@ -15,8 +15,9 @@ from typing import NamedTuple
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from msgspec.structs import replace
 
-from spotmesh.protocol.envelope import ATTACH_ONLY_SUFFIX, CANCEL_SUFFIX, ENTRY_SEPARATOR
+from spotmesh.protocol.envelope import ATTACH_ONLY_SUFFIX, CANCEL_SUFFIX, ENTRY_SEPARATOR, RECEIPT_SEPARATOR
 from spotmesh.protocol.frames import Finish
 from spotmesh.protocol.openai import ApiError
 from spotmesh.protocol.replicas import ReplicaEntry
@@ -35,6 +36,8 @@ _match_header = re.compile(
 
 _SALT_BYTES, _NONCE_BYTES = 16, 12
 _MAX_CACHED_CIPHERS = 256
+_MAX_LENGTH_FIELD_BYTES = 4
+"""In msgpack."""
 _RECEIPT_LABEL = b"\nreceipt\n"
 """No API key is empty, so a cursor's associated data never begins with it."""
 
@@ -72,6 +75,8 @@ class Receipt(msgspec.Struct, array_like=True, gc=False):
     resume_count: int
     reconnect_count: int
     issued_at: int
+    is_part: bool = False
+    """finish.end is one part of the end. A receipt with an empty end follows the last part."""
 
 
 class Reconnect(NamedTuple):
@@ -115,9 +120,20 @@ class CursorCodec:
     def encode_cursor(self, cursor: Cursor, binding: Binding) -> bytes:
         return self._encrypt(msgspec.msgpack.encode(cursor), b"".join(binding))
 
-    def encode_receipt(self, receipt: Receipt, binding: Binding) -> bytes:
-        """Return a JSON string, since it becomes the body of a request whose content type is JSON."""
-        return b'"%b"' % self._encrypt(msgspec.msgpack.encode(receipt), _RECEIPT_LABEL + binding.identity)
+    def encode_receipts(self, receipt: Receipt, binding: Binding, max_size: int) -> bytes | None:
+        """Return receipts of at most max_size bytes each, or None if not even an empty end fits."""
+        end = receipt.finish.end
+        if len(end) < max_size and len(text := self._encode_receipt(receipt, binding)) <= max_size:
+            return text
+        last_text = self._encode_receipt(replace(receipt, finish=replace(receipt.finish, end=b"")), binding)
+        part_size = (max_size - len(last_text)) // 4 * 3 - _MAX_LENGTH_FIELD_BYTES
+        if part_size <= 0:
+            return None
+        parts = (
+            replace(receipt, finish=replace(receipt.finish, end=end[start : start + part_size]), is_part=True)
+            for start in range(0, len(end), part_size)
+        )
+        return RECEIPT_SEPARATOR.join([*(self._encode_receipt(part, binding) for part in parts), last_text])
 
     def parse_receipt(self, text: bytes, binding: Binding, wall_time: float) -> Receipt:
         """Raise ApiError unless a router issued the receipt for binding.identity, and it is current."""
@@ -147,6 +163,10 @@ class CursorCodec:
             match[5] is not None,
             wall_time - cursor.issued_at,
         )
+
+    def _encode_receipt(self, receipt: Receipt, binding: Binding) -> bytes:
+        """Return a JSON string, since it becomes the body of a request whose content type is JSON."""
+        return b'"%b"' % self._encrypt(msgspec.msgpack.encode(receipt), _RECEIPT_LABEL + binding.identity)
 
     def _derive_cipher(self, salt: bytes) -> AESGCM:
         return AESGCM(hmac.digest(self._secret, b"spotmesh cursor 2" + salt, "sha256"))

@@ -5,6 +5,9 @@ can complete a committed answer, without a replica (journal/decisions/receipts.m
 
 The first presentation commits a tentative token, which is revoked like a plain client's if its marker is not
 sent. A later one cannot know what the earlier ones did. It commits the final token, which replaces theirs.
+
+An end that does not fit into one request has several receipts. Each part of it is treated like a marker: it
+needs the grant, and prevents a revocation once a byte of it is sent.
 """
 
 from spotmesh.protocol.frames import Finish
@@ -82,6 +85,10 @@ class ReceiptStream(EnvelopeStream):
             # A proxy may have repeated the exchange, so the ID's token may be this answer's.
             self._is_final = True
             self._request_commit()
+        elif verdict is Verdict.GRANTED and self._receipt.is_part:
+            assert self._attempt is not None
+            self._end("receipts")
+            self._attempt.track_marker(self._responder.send_part(self._receipt.finish.end))
         else:
             super()._handle_commit_verdict(verdict)
 

@@ -1,5 +1,6 @@
 """Writes the beginning and the end of a stream's response: plainly, or in the envelope of a resumable one."""
 
+import base64
 import functools
 from urllib.parse import quote
 
@@ -88,6 +89,9 @@ class EnvelopeResponder(Responder):
     def send_receipt(self, receipt: bytes) -> None:
         super().end_stream(envelope.RECEIPT_PREFIX + receipt + envelope.BLOCK_END)
         self._connection.expedite_next_read()
+
+    def send_part(self, part: bytes) -> int:
+        return super().end_stream(envelope.PART_PREFIX + base64.b64encode(part) + envelope.BLOCK_END)
 
     def send_reply(self, status: int, body: bytes, headers: bytes = b"") -> int:
         if not self._has_envelope and status != 200:

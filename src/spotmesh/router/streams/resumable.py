@@ -209,15 +209,15 @@ class ResumableStream(EnvelopeStream):
             if self._wait_for_claim():
                 return
             super()._stop_holding()
-            if len(receipt := self._encode_receipt()) <= self.max_receipt_size:
-                self._end_with_receipt(receipt)
+            if receipts := self._encode_receipts():
+                self._end_with_receipt(receipts)
                 return
             self.max_receipt_size = 0
         if self._attempt and self.handle:
             self._attempt.set_commit_token(self.handle, is_final=True)
         super()._request_commit()
 
-    def _encode_receipt(self) -> bytes:
+    def _encode_receipts(self) -> bytes | None:
         assert self.finish is not None and self._binding is not None
         request = self.request
         receipt = Receipt(
@@ -236,7 +236,7 @@ class ResumableStream(EnvelopeStream):
             self.reconnect_count,
             int(time.time()),
         )
-        return self._codec.encode_receipt(receipt, self._binding)
+        return self._codec.encode_receipts(receipt, self._binding, self.max_receipt_size)
 
     def _end_with_receipt(self, receipt: bytes) -> None:
         if self._attempt and self._is_claim_granted:
