@@ -67,9 +67,9 @@ class Service:
     def kill_busy_engine(self):
         for process in self.list_engines():
             port = process.cmdline()[process.cmdline().index("--port") + 1]
-            if any(
-                slot["is_processing"] for slot in json.loads(fetch_text(f"http://127.0.0.1:{port}/slots"))
-            ):
+            slots = json.loads(fetch_text(f"http://127.0.0.1:{port}/slots"))
+            # The agent of an idle engine sends requests for one token.
+            if any(slot["is_processing"] and slot["params"]["max_tokens"] != 1 for slot in slots):
                 process.kill()
                 return
         sys.exit("error: no engine is generating")
