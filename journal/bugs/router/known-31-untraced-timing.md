@@ -32,6 +32,14 @@ The run was valid. 30 streams ended with `replica_failed`, all at the kill, and 
 that were silent or slow. So stalls used up the three failures that a stream survives, and the kill was the fourth. The original 12 streams, which began from 10 to 21 s
 under heavy steal, fit this. Their records are gone, so that is inferred. The limit is documented, and was not changed.
 
+## Moves off slow replicas no longer count
+
+The README's real-engine command failed on a machine with a load average over 100. Its stream left two slow replicas and a stalled one, and then its engine was killed.
+That is two failures, and the manual promises three. Such moves now have a count of their own, with the same limit of two.
+`test_stream_survives_three_deaths_after_its_two_moves_off_slow_replicas` failed before.
+
+The cost is that one request can be prefilled on six replicas instead of four. Stalls still count, because a request can cause them.
+
 ## The late refusals of known-32
 
 A generator's stall is recorded as the router's delay. In a run of stream-faults at full fleet, 16 refusals of 0.20 to 0.29 s were one generator's.

@@ -3,6 +3,7 @@
 import pytest
 
 from spotmesh.router.streams.failure_history import EngineFailure, FailureHistory
+from tests.router.dispatch.test_slow_replica import set_speed
 from tests.support.simulated_data_plane import simulate_data_plane
 
 
@@ -28,6 +29,24 @@ def test_stream_survives_one_death_after_stalls_from_which_the_replicas_recovere
         plane.loop.run_for(2)
         plane.kill_replica(get_serving_replica(plane))
         plane.loop.run_for(30)
+    assert attempt.outcome == "complete"
+
+
+def test_stream_survives_three_deaths_after_its_two_moves_off_slow_replicas(tmp_path):
+    with simulate_data_plane(tmp_path, 8, tokens_per_s=20) as plane:
+        worker = plane.add_worker()
+        attempt = plane.send_request(worker, max_tokens=600)
+        for _ in range(3):
+            plane.loop.run_for(1)
+            replica = get_serving_replica(plane)
+            set_speed(replica, 0.25)
+            plane.loop.run_for(3)
+            set_speed(replica, 1.0)
+        assert worker.counters.totals["resumes"] == 2
+        for _ in range(3):
+            plane.loop.run_for(2)
+            plane.kill_replica(get_serving_replica(plane))
+        plane.loop.run_for(60)
     assert attempt.outcome == "complete"
 
 

@@ -11,7 +11,6 @@ from spotmesh.router.dispatch.resumption import Resumer, iterate_attached_stream
 from spotmesh.router.replicas.health import SILENCE_EVACUATION_S, SILENCE_TIMEOUT_S
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.scheduling.batch_queue import BatchQueue
-from spotmesh.router.streams.failure_history import MAX_FAILURES
 from spotmesh.router.streams.stream import Stream
 
 
@@ -88,9 +87,7 @@ class Evacuator:
 
     def _move_stream(self, stream: Stream, link: ReplicaLink, cause: str) -> bool:
         """Leave a replica that may yet recover, but only if a better one can take the stream now."""
-        # A move that only saves time leaves an attempt for a real failure.
-        max_weight = MAX_FAILURES - (cause == "slow")
-        has_attempts = stream.failures is None or stream.failures.weight < max_weight
+        has_attempts = stream.failures is None or stream.failures.allows_move(is_optional=cause == "slow")
         is_movable = stream.is_resumable and not (stream.is_pinned and cause == "slow")
         if not self._resumer.has_budget or not has_attempts or not is_movable:
             return False
@@ -111,7 +108,7 @@ class Evacuator:
             self._lacks_spare_capacity = True
             return False
         link.cancel_stream(stream, may_reconnect=stream.is_awaiting_replica)
-        failures.add_failure()
+        failures.add_move(is_optional=cause == "slow")
         self._resumer.resume_stream(stream, cause, is_charged=True)
         return True
 

@@ -42,6 +42,8 @@ class EngineFailure(NamedTuple):
 @dataclass(slots=True)
 class FailureHistory:
     weight: float = 0.0
+    optional_move_count: int = 0
+    """Moves off a slow replica. Those only save time, so they are not failures."""
     rejection_count: int = 0
     """An agent that had no room. It did no work, so this is not a failure."""
     slot_ids: set[str] = field(default_factory=set)
@@ -68,6 +70,18 @@ class FailureHistory:
 
     def add_failure(self, *, was_accepted: bool = True) -> None:
         self.weight += 1 if was_accepted else UNACCEPTED_WEIGHT
+
+    def allows_move(self, *, is_optional: bool) -> bool:
+        """Return whether the stream may leave a replica that still has it."""
+        if is_optional:
+            return self.weight + self.optional_move_count < MAX_FAILURES - 1
+        return self.weight < MAX_FAILURES
+
+    def add_move(self, *, is_optional: bool) -> None:
+        if is_optional:
+            self.optional_move_count += 1
+        else:
+            self.add_failure()
 
     def add_engine_failure(self, failure: EngineFailure) -> bool:
         """Return whether the request is to blame: engines failed alike on it, without advancing its answer.
