@@ -3,7 +3,12 @@
 import asyncio
 from unittest.mock import patch
 
+import pytest
+from msgspec.structs import replace
+
 from spotmesh.protocol.frames import Attach
+from spotmesh.protocol.openai import parse_request
+from spotmesh.router.dispatch import completion_api
 from tests.support.data_plane import wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
 from tests.support.scripted_engine import ScriptedEngine
@@ -44,3 +49,32 @@ async def test_reconnects_of_one_iteration_share_a_write_and_a_closed_one_is_lef
         await asyncio.gather(*exchanges)
         assert sum(client.response.is_complete for client in clients) == 4
         assert {client.text for client in clients} == {"one "} and len(engine.requests) == len(clients)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_parse_count"),
+    [({"user": "alice", "service_tier": "flex"}, 0), ({"user": "a" * 20_000}, 1), ({"prompt": "a\ud83d"}, 1)],
+    ids=["plain", "long user", "repaired body"],
+)
+async def test_reconnect_gets_the_original_request_usually_without_a_parse(
+    tmp_path, fields, expected_parse_count
+):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+        client = ManualClient(FIELDS | {"prompt_cache_key": "conversation"} | fields)
+        with patch.object(completion_api, "parse_request", wraps=parse_request) as parse:
+            exchange = client.start_exchange(pair.first)
+            (generation,) = await wait_until(lambda: engine.generations)
+            (original,) = [stream.request for stream in pair.first.dispatcher.streams]
+            await wait_until(lambda: client.response.cursor)
+            pair.first.kill()
+            await exchange
+            exchange = client.start_exchange(pair.second)
+            (stream,) = await wait_until(lambda: pair.second.dispatcher.streams)
+        assert parse.call_count == 1 + expected_parse_count and original.affinity_key
+        # Only the balancer's first decision reads these fields.
+        unused = {"cache_key": "", "opening_count": 0, "read_wait_s": 0.0}
+        assert replace(stream.request, **unused) == replace(original, **unused)
+        generation.add_text("one")
+        generation.finish()
+        await exchange
+        assert (client.response.is_complete, client.text) == (True, "one")

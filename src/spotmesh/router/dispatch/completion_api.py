@@ -27,7 +27,7 @@ from spotmesh.router.dispatch.token_counts import TokenCount
 from spotmesh.router.http import routes
 from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.http.request_reader import HttpRequest
-from spotmesh.router.streams.cursor import CursorCodec
+from spotmesh.router.streams.cursor import CursorCodec, ParsedFields
 from spotmesh.router.streams.stream import Stream
 
 _COMPLETION_ID_FORMATS = {
@@ -172,18 +172,21 @@ class CompletionApi:
         is_slow = is_slow and self.has_peer_room
         return is_slow and can_fail_over(request) and connection.read_input_age_s() < TICK_INTERVAL_S
 
-    def _parse_request(self, request: HttpRequest) -> CompletionRequest:
+    def _parse_request(self, request: HttpRequest, fields: ParsedFields | None = None) -> CompletionRequest:
         endpoint = cast(Endpoint, request.endpoint)
-        completion = parse_request(
-            endpoint,
-            request.body,
-            self._model,
-            self._limits.max_tokens,
-            request.api_key,
-            request.scanner,
-            self._withhold,
-            self._model_aliases,
-        )
+        if fields is not None:
+            completion = fields.create_request(endpoint, request.body, request.api_key)
+        else:
+            completion = parse_request(
+                endpoint,
+                request.body,
+                self._model,
+                self._limits.max_tokens,
+                request.api_key,
+                request.scanner,
+                self._withhold,
+                self._model_aliases,
+            )
         if (completion.is_streaming or is_resumable(request)) and request.version != "1.1":
             message = (
                 "Streaming requires HTTP/1.1: an older client cannot tell a cut answer from a whole one."

@@ -15,7 +15,7 @@ from spotmesh.router.dispatch.dispatcher import Dispatcher
 from spotmesh.router.http import routes
 from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.http.request_reader import HttpRequest
-from spotmesh.router.streams.cursor import INVALID_CURSOR, CursorCodec, create_binding
+from spotmesh.router.streams.cursor import INVALID_CURSOR, CursorCodec, ParsedFields, create_binding
 from spotmesh.router.streams.receipt import ReceiptStream
 from spotmesh.router.streams.resumable import ResumableStream
 
@@ -69,7 +69,7 @@ class ResumeApi:
         self,
         dispatcher: Dispatcher,
         codec: CursorCodec,
-        parse_body: Callable[[HttpRequest], CompletionRequest],
+        parse_body: Callable[[HttpRequest, ParsedFields | None], CompletionRequest],
         get_max_body_size: Callable[[], int],
     ) -> None:
         self._dispatcher = dispatcher
@@ -127,9 +127,10 @@ class ResumeApi:
         if key is not None and not dispatcher.can_commit(key):
             return errors.LEDGER_UNAVAILABLE
         request.body, request.scanner = reconnect.body, None
-        completion = self._parse_body(request)
+        completion = self._parse_body(request, cursor.fields)
         reconnector.supersede_stream(reconnect)
-        dispatcher.balancer.assign_key(completion)
+        if cursor.fields is None:
+            dispatcher.balancer.assign_key(completion)
         stream = self.create_stream(connection, request, key, completion, cursor.completion_id)
         stream.restore_position(reconnect)
         dispatcher.key_limits.track_reconnect(stream, request.api_key)

@@ -10,7 +10,7 @@ import hmac
 import itertools
 import re
 import secrets
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -18,8 +18,8 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
 from spotmesh.protocol.envelope import ATTACH_ONLY_SUFFIX, CANCEL_SUFFIX, ENTRY_SEPARATOR, RECEIPT_SEPARATOR
-from spotmesh.protocol.frames import Finish
-from spotmesh.protocol.openai import ApiError
+from spotmesh.protocol.frames import Endpoint, Finish
+from spotmesh.protocol.openai import ApiError, ApiKey, CompletionRequest
 from spotmesh.protocol.replicas import ReplicaEntry
 
 HANDLE_BYTES = 16
@@ -36,6 +36,8 @@ _match_header = re.compile(
 
 _SALT_BYTES, _NONCE_BYTES = 16, 12
 _MAX_CACHED_CIPHERS = 256
+_MAX_USER_LENGTH = 256
+"""Keeps a cursor far below the limits on a request's head."""
 _MAX_LENGTH_FIELD_BYTES = 4
 """In msgpack."""
 _RECEIPT_LABEL = b"\nreceipt\n"
@@ -49,6 +51,38 @@ class Binding(NamedTuple):
     body: bytes
 
 
+class ParsedFields(msgspec.Struct, array_like=True, gc=False):
+    """What the first router derived from the body. A cursor authenticates it, so no other parses it again."""
+
+    user: str
+    prompt_token_count: int
+    max_tokens: int | None
+    is_streaming: bool
+    is_flex: bool
+    choice_count: int
+    can_resume: bool
+    affinity_key: int
+    revision_group: Literal["stable", "canary"] | None
+
+    def create_request(self, endpoint: Endpoint, body: bytes, api_key: ApiKey) -> CompletionRequest:
+        return CompletionRequest(
+            endpoint,
+            body,
+            self.user,
+            self.prompt_token_count,
+            self.max_tokens,
+            self.is_streaming,
+            api_key.id,
+            self.is_flex or api_key.is_flex,
+            self.choice_count,
+            self.can_resume,
+            affinity_key=self.affinity_key,
+            cache_group_id=api_key.group_id or api_key.id,
+            key_name=api_key.name,
+            revision_group=self.revision_group,
+        )
+
+
 class Cursor(msgspec.Struct, array_like=True, gc=False):
     handle: bytes
     replica: ReplicaEntry
@@ -56,6 +90,7 @@ class Cursor(msgspec.Struct, array_like=True, gc=False):
     completion_id: str
     created: int
     issued_at: int
+    fields: ParsedFields | None = None
 
 
 class Receipt(msgspec.Struct, array_like=True, gc=False):
@@ -104,6 +139,23 @@ def _check_age(issued_at: int, wall_time: float) -> None:
 
 def create_binding(secret: bytes, request_id: bytes, endpoint: str, body: bytes) -> Binding:
     return Binding(b"%b\n%b\n%b\n" % (secret, request_id, endpoint.encode()), body)
+
+
+def extract_fields(request: CompletionRequest, binding: Binding) -> ParsedFields | None:
+    """Return None if a reconnect must be parsed: the parser has repaired the body, or `user` is too long."""
+    if request.body != binding.body or len(request.user) > _MAX_USER_LENGTH:
+        return None
+    return ParsedFields(
+        request.user,
+        request.prompt_token_count,
+        request.max_tokens,
+        request.is_streaming,
+        request.is_flex,
+        request.choice_count,
+        request.can_resume,
+        request.affinity_key,
+        request.revision_group,
+    )
 
 
 class CursorCodec:

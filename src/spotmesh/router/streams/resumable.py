@@ -32,6 +32,7 @@ from spotmesh.router.streams.cursor import (
     CursorCodec,
     Receipt,
     Reconnect,
+    extract_fields,
 )
 from spotmesh.router.streams.envelope_stream import EnvelopeStream, ResumeRegistry
 from spotmesh.router.streams.stream import State, StreamLink, StreamOwner
@@ -118,8 +119,9 @@ class ResumableStream(EnvelopeStream):
         if self._binding:
             self.handle = secrets.token_bytes(HANDLE_BYTES)
             self._registry.streams_by_handle[self.handle] = self
+            fields, now = extract_fields(self.request, self._binding), int(time.time())
             self._cursor = Cursor(
-                self.handle, link.entry, link.revision, self.completion_id, self.created, int(time.time())
+                self.handle, link.entry, link.revision, self.completion_id, self.created, now, fields
             )
             text = self._codec.encode_cursor(self._cursor, self._binding)
         chunk = format_chunk(CURSOR_PREFIX + text + BLOCK_END)
