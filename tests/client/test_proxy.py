@@ -71,6 +71,7 @@ async def test_without_any_router_the_client_is_told_to_retry():
         with pytest.raises(openai.InternalServerError) as failure:
             await client.chat.completions.create(**REQUEST)
         assert (failure.value.code, failure.value.response.headers["retry-after"]) == ("no_routers", "1")
+        assert failure.value.response.headers["retry-after-ms"] == "1000"
 
 
 @pytest.mark.parametrize(

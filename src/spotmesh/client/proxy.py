@@ -47,7 +47,7 @@ class _Relay:
         except httpx2.TransportError as error:
             logger.warning("no router answered (%s)", type(error).__name__)
             failure = ApiError(503, "no_routers", f"No router answered: {error!r}.")
-            headers = {"Retry-After": "1", "Content-Type": "application/json"}
+            headers = {"Retry-After": "1", "retry-after-ms": "1000", "Content-Type": "application/json"}
             return web.Response(status=failure.status, body=failure.encode(endpoint), headers=headers)
         async with contextlib.aclosing(upstream):
             response = web.StreamResponse(
