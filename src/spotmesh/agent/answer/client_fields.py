@@ -40,6 +40,9 @@ def decode_client_fields(start: Start, traits: EngineTraits) -> JsonObject:
             for name, value in fields.items()
             if name in ANSWER_FIELDS or name in traits.allowed_fields
         }
+    if start.workload.kind == "warm":
+        # The agent cancels it at the first token, which only a stream shows.
+        fields["stream"] = True
     _scope_caches(fields, start)
     return fields
 
