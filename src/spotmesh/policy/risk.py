@@ -70,7 +70,6 @@ class RiskPolicy(Planner):
         self._fallback_price = 0.0
         """The lowest price per unit of the fallback pools that sell."""
         self._predicted_preemptions: dict[int, int] = {}
-        self._price_factors = [1.0] * len(topology.regions)
         self._peak_sizes: deque[tuple[float, float]] = deque()
         self._tolerated_size = 0
         self._has_warm_caches = False
@@ -147,8 +146,9 @@ class RiskPolicy(Planner):
         self._update_headroom(draft, forecast)
         if snapshot.demand is not None:
             self._has_warm_caches = snapshot.demand.cached_token_share > 0
-            self._locality.observe_shares(snapshot.now, snapshot.demand.geography_shares)
-        self._price_factors = self._locality.get_price_factors(held.units_by_region)
+        fleet_units = max(min(forecast.replicas + self._sizer.headroom, self._max_size), held.units)
+        is_first_fleet = not (self._forecaster.has_measurement or self._has_inherited_fleet)
+        self._locality.update_targets(snapshot, fleet_units, is_first_fleet)
         local_units = min(forecast.replicas + self._sizer.fallback_headroom, self._max_size)
         self._requirements.required = self._floor + self._locality.build_requirements(local_units, held)
 
@@ -170,7 +170,8 @@ class RiskPolicy(Planner):
         topology, headroom = self._topology, 0.0
         if topology.is_spot(pool):
             headroom = self._sizer.get_headroom_per_unit(self._exposure, pool, draft.held, extra_count)
-        price_factor = self._price_factors[topology.region_by_pool[pool]]
+        region, extra_units = topology.region_by_pool[pool], extra_count * topology.units[pool]
+        price_factor = self._locality.get_price_factor(region, draft.held.units_by_region, extra_units)
         if extra_count:
             price_factor *= self._get_wave_factor(draft, pool)
         price_factor *= self._size_preference.get_price_factor(

@@ -3,6 +3,7 @@
 from spotmesh.controller.actuation.launcher import Launcher
 from spotmesh.controller.actuation.sweep import Sweeper
 from spotmesh.controller.actuation.terminator import Terminator
+from spotmesh.controller.demand.sizing_log import SizingLog
 from spotmesh.controller.health.boot_failures import BootFailures, Restrictions
 from spotmesh.controller.health.model import MAX_DOWNTIME_S, Assessment
 from spotmesh.controller.health.monitor import HealthMonitor
@@ -53,6 +54,7 @@ class Reconciler:
         self._launches = LaunchDispatcher(observer, table, boot_failures, launcher, slot_limit)
         self._canary = CanaryFleet(observer, boot_failures, launcher)
         self._removals = RemovalSelector(observer)
+        self._sizing_log = SizingLog()
         table.records = {
             slot_id: observer.record_times.convert_times(record) for slot_id, record in table.records.items()
         }
@@ -123,6 +125,7 @@ class Reconciler:
         snapshot, restrictions = self.snapshots.build_snapshot(inputs, self._events)
         self._events.clear()
         self.plan = plan = self._policy.plan(snapshot)
+        self._sizing_log.record_plan(snapshot.demand, plan)
         working_regions = reachable_regions - assessment.silent_regions
         self._launches.start_launches(plan, snapshot, restrictions, working_regions)
         offerings = self._list_canary_offerings(snapshot, restrictions, working_regions)
