@@ -180,6 +180,14 @@ Disk waits were under 0.3% on the hosts of the stores and replicas.
 - **The ledger stalled** for about 40 s from 350 s, on a host with 21% steal time. That made 86,000 ends late, which alone is 40 times the target.
 - Routers were no longer the limit. They refused 2,298 attempts for their own load, two thirds of them when the scenario throttled two routers.
 
+## Run 4
+
+A whole run at a tenth now meets the target with every promise held. But on one machine no host is slower than another, a worker has 20 links, and no packet crosses a network.
+The question is whether the target holds with 156 workers, on hosts of which some lose a third of their CPU time.
+
+Each cause of run 3 has been addressed. The ledger has two shards, and a slow writer hands over to a standby. The first fleet follows the traffic. Replicas have 37 hosts instead of 25, about 17 on each.
+That is the density at which run 3's hosts were about 60% busy; at 25 they were 75 to 84% busy. The routers are unchanged. So the cluster has 82 hosts and 632 cores.
+
 ## Runs at a tenth
 
 On one machine of 32 cores, with 18 workers.
@@ -190,3 +198,4 @@ On one machine of 32 cores, with 18 workers.
 | 826759a and 84e7ed3, alternating, three runs each | A quiet machine. By my mistake the ramp took 80 s, too steep for empty caches, so prefill was short throughout. | 283,000 to 349,000 bad per million, against 221,000 and 223,000. The last run had 25% steal time, was invalid, and had 656,000. They showed that agents ignored late first tokens on a real clock. |
 | 488ae41 | Beside other work, at a higher priority. The real ramp, then a wave, a router's death, a loss without notice and two throttled routers within 120 s. Answers of at most 1,200 tokens. | Valid. No bad request in the ramp. Then 324 of 296,152, or 1,094 per million, at 0.429: 178 from the loss without notice, 88 from the router's death and 54 from the throttling. Ten refusals were late. |
 | ffa3780 | `agents-mixed.yaml`, while the hypervisor took 41 to 45% of the machine's CPU time | **Invalid,** and stopped at 600 s. No core was idle from 210 s, and 85% of the requests were bad from 360 s. Routers refused for their own load. |
+| a4a66d7 | The whole scenario, seed 3201, at a higher priority than other work. No steal time; the machine was 83% busy. | **Valid, every promise held. 21 bad per million at 0.421,** or 80 with the 121 late regenerated calls, of which 84 were unavoidable. 141 of the 165 came from the loss without notice. The routers' deaths and throttling cost 2. Six duplicates began and then failed. 86% of prompt tokens were cached. |

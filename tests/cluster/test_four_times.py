@@ -29,7 +29,7 @@ def test_hosts_file_for_twelve_regions_has_three_generators_per_router(tmp_path)
     (tmp_path / "hosts.yaml").write_text(re.sub(r"host-(\d+)", r"127.0.1.\1", text))
     create_shared_secrets(tmp_path / "secrets")
     hosts = HostOptions(tmp_path / "hosts.yaml", "routers-asia-1", time.time() + 100, tmp_path / "secrets")
-    settings = {"harness.generators": int(re.search(r"harness.generators=(\d+)", text)[1])}
+    settings = {key: int(value) for key, value in re.findall(r"--set (harness\.\w+)=(\d+)", text)}
     options = RunOptions(tmp_path / "run", store="etcd", hosts=hosts, settings=settings)
     with prepare_run(load_scenario(EXAMPLES / "global-agents.yaml"), options) as plan:
         assert len(plan.generator_hosts) == 3 * len(set(plan.generator_hosts)) == 3 * len(plan.config.routers)
