@@ -93,15 +93,17 @@ def schedule_stalls(loop, processes, *, for_s, share, stall_s):
     """Each process waits for a CPU for that share of the time, in stalls with a mean of stall_s."""
     ends_at = loop.now + for_s
 
-    def stall_process(process):
+    def stall_process(process, generator):
         if loop.now < ends_at:
-            duration_s = stall_s * random.lognormvariate(-0.5, 1)
+            duration_s = stall_s * generator.lognormvariate(-0.5, 1)
             process.paused_until = max(process.paused_until, loop.now + duration_s)
-            running_s = random.expovariate(share / (1 - share) / stall_s)
-            loop.call_later(duration_s + running_s, stall_process, process)
+            running_s = generator.expovariate(share / (1 - share) / stall_s)
+            loop.call_later(duration_s + running_s, stall_process, process, generator)
 
     for process in processes:
-        loop.call_later(random.uniform(0, 3 * stall_s), stall_process, process)
+        # With a generator per process, every version of the router meets the same stalls.
+        generator = random.Random(random.getrandbits(64))
+        loop.call_later(generator.uniform(0, 3 * stall_s), stall_process, process, generator)
 
 
 def starve_agents(fleet, clients, *, replica_share, for_s, is_local=False, hang_s=0.0, **stall_options):

@@ -25,6 +25,7 @@ from spotmesh.router.replicas.fleet_load import (
     can_absorb_handovers,
     compute_quartile_wait_s,
     compute_stream_utilization,
+    update_excess_stalls,
     update_relative_speeds,
 )
 from spotmesh.router.replicas.link import ReplicaLink
@@ -77,6 +78,7 @@ class Balancer:
         self._rules.can_absorb_handovers = can_absorb_handovers(loads)
         if loads:
             update_relative_speeds(loads)
+            update_excess_stalls(loads)
             self.mean_rated_streams = sum([load.bounds.rated_streams for load in loads]) / len(loads)
             assign_prefill_limits(links, compute_stream_utilization(loads))
         self._resident_room.set_links(

@@ -13,6 +13,9 @@ from spotmesh.router.balancing.sampling import get_cost, sample_distinct_links, 
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.replicas.load import FAR_DELAY_S
 
+MAX_HOLDER_STALL_S = 0.4
+"""Of excess_stall_s. A first token needs its agent several times, so longer stalls make some turns late."""
+
 
 def _get_total_utilization(link: ReplicaLink) -> float:
     return link.load.total_stream_count / link.load.bounds.rated_streams
@@ -51,11 +54,14 @@ class RequestChooser:
             return self._choose_by_cost(links, placement)
         # Streams above the rated figure make long answers late, and overflow takes another cell's room.
         is_busy = holder.load.stream_count >= holder.load.bounds.rated_streams
-        if not (impairment or is_busy or self._cell.is_busy_overflow(holder)):
+        is_overloaded = impairment or is_busy or self._cell.is_busy_overflow(holder)
+        if not is_overloaded and holder.load.excess_stall_s <= MAX_HOLDER_STALL_S:
             return holder
         link = self._choose_from_sample(links, placement)
         if link and _has_spare_capacity(link, placement, impairment):
             return link
+        if not is_overloaded:
+            return holder
         # The stream limit applies to the fleet's mean, since chance alone takes a replica above it.
         groups = [holder], sample_links(links)
         return holder if any(has_streams_for_turn(group, placement) for group in groups) else None
@@ -93,13 +99,14 @@ class RequestChooser:
 
 
 def _has_spare_capacity(link: ReplicaLink, placement: Placement, impairment: Impairment) -> bool:
-    """Return whether a turn should move to link, from a holder that has that impairment or is only busy."""
+    """Return whether a turn should move to link, from a holder that is impaired, busy or stalling."""
     load, rated_streams = link.load, link.load.bounds.rated_streams
     if impairment:
         prefill_s = load.estimate_prefill_s(placement.request.prompt_token_count)
         return load.prefill_wait_s <= max(BATCH_S / 2, load.bounds.short_prefill_wait_s - prefill_s)
     # Within a standard deviation of the rated streams, a move only takes that replica above them.
-    return load.has_idle_queue() and load.stream_count < rated_streams - rated_streams**0.5
+    has_spare_streams = load.stream_count < rated_streams - rated_streams**0.5
+    return has_spare_streams and load.has_idle_queue() and load.excess_stall_s <= MAX_HOLDER_STALL_S / 2
 
 
 def _is_contended(link: ReplicaLink, placement: Placement) -> bool:

@@ -3,6 +3,7 @@
 from spotmesh.protocol.bounds import MAX_SLOWDOWN_S
 from spotmesh.router.balancing.capacity_rules import ADMITTED_CLIENT, CapacityRules, Placement, has_capacity
 from spotmesh.router.balancing.sampling import get_deferred_cost, sample_distinct_links
+from spotmesh.router.replicas.health import LASTING_STALL_S
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.replicas.load import NO_NOTICE
 from spotmesh.router.streams.stream import Stream
@@ -16,7 +17,7 @@ def is_stall_lasting(link: ReplicaLink) -> bool:
     Until then they move only into spare capacity. Replicas often pause together, and more moves would wait
     longer than the pause, and displace requests.
     """
-    return link.health.stalled_s > 2 * MAX_SLOWDOWN_S
+    return link.health.stalled_s > LASTING_STALL_S
 
 
 def has_withheld_output(stream: Stream, link: ReplicaLink) -> bool:

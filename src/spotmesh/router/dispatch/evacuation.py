@@ -49,7 +49,11 @@ class Evacuator:
             and stream.release_client()
         ):
             return
-        if self._move_stream(stream, link, cause) or duration_s < self._config.limits.stall_timeout_s:
+        has_timed_out = duration_s >= self._config.limits.stall_timeout_s
+        # The engine generates on while its agent waits for a CPU, so the stream loses less by staying.
+        if link.health.is_recovery_expected and not has_timed_out:
+            return
+        if self._move_stream(stream, link, cause) or not has_timed_out:
             return
         if stream.is_resumable or cause == "link_silent":
             stream.fail_locally(errors.STREAM_STALLED)

@@ -14,6 +14,13 @@ def update_relative_speeds(loads: list[ReplicaLoad]) -> None:
         load.relative_speed = max(0.01, load.speed / fast_speed) if is_slow else 1.0
 
 
+def update_excess_stalls(loads: list[ReplicaLoad]) -> None:
+    """Compare with the median, so that no conversation moves for stalls of this worker or of most agents."""
+    median_s = sorted([load.recent_silence_s for load in loads])[(len(loads) - 1) // 2]
+    for load in loads:
+        load.excess_stall_s = max(0.0, load.recent_silence_s - median_s)
+
+
 def compute_quartile_wait_s(loads: list[ReplicaLoad]) -> float:
     """Return the lower quartile: while some replicas are free, long queues on others are no shortage."""
     return sorted([load.prefill_wait_s for load in loads])[len(loads) // 4]

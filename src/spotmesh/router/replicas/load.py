@@ -30,6 +30,8 @@ LAG_MEMORY_S = 40.0
 EVICTION_COST_S = 0.05
 """Less than a round trip between geographies, so flex streams never push standard ones away from home."""
 SLOWNESS_COST_S = 0.5
+STALL_COST_SHARE = 0.5
+"""Of excess_stall_s. A request that meets a stall waits for half of it on average."""
 
 
 class ReplicaLoad:
@@ -37,6 +39,10 @@ class ReplicaLoad:
         self.speed = 1.0
         self.relative_speed = 1.0
         """Set by the balancer: below 1 only if the replica is clearly slower than the fleet's fast ones."""
+        self.recent_silence_s = 0.0
+        """Set by LinkHealth: the agent's longest recent silence, including the current one."""
+        self.excess_stall_s = 0.0
+        """Set by the balancer: how much recent_silence_s exceeds that of the median replica."""
         self.remaining_s = NO_NOTICE
         self.resumable_endpoints = _UNTYPED_ENDPOINTS
         self.stream_count = 0
@@ -267,4 +273,5 @@ class ReplicaLoad:
         if self.flex_stream_count and self.total_stream_count >= rated_streams:
             would_evict = self.total_stream_count >= self.bounds.eviction_streams
             congestion_s += EVICTION_COST_S if would_evict else EVICTION_COST_S / 2
-        self.cost = self._distance_cost_s + self.prefill_wait_s + congestion_s
+        stall_cost_s = STALL_COST_SHARE * self.excess_stall_s
+        self.cost = self._distance_cost_s + self.prefill_wait_s + congestion_s + stall_cost_s
