@@ -35,3 +35,15 @@ Waiting for the verdict would prevent it, and would turn each stall of the ledge
 The gap can only be narrowed. [Leaving a slow writer](saturated-writer.md#handover) shortens the stalls. A change of writer opens a short gap of its own, until every worker has repeated its claims.
 
 Both attempts can still fail, each with an explicit error, if the ledger is down for longer than a commit's 8 s, or if a plain client's router dies between the commit and the marker.
+
+## Duplicates that began without a ledger fault
+
+`agents.yaml` at a tenth of its scale, before the fix, sent 5,653 duplicates. Six of them began and ended with an error event. Each one's original completed. The causes are inferred from the clients' times.
+
+| Count | Cause | Remedy, not built |
+| --- | --- | --- |
+| 3 | The duplicate's router had 30% of its CPU time. The 0.4 s passed before it had read the verdict. | Count the wait in ticks. That delays every first token at such a router. |
+| 2 | The original was a slow reader. Its receipt lay unread for longer than the 2 s that its claim lasts. | A longer claim. Each second adds 25,000 claims to a full shard, and delays the retry of a client that lost its receipt. |
+| 1 | The duplicate came 0.2 s before the original's end. The ledger withholds that verdict until the commit is confirmed. | Answer `IN_PROGRESS` at once. A retry would then need a second request to learn that the ID is completed. |
+
+The fix does not remove these. In the first case, the duplicate now fails at its commit instead of after one token.
