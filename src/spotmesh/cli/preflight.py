@@ -106,7 +106,6 @@ def print_priced_plan(config: ServiceConfig, stream_count: int | None) -> None:
         config = msgspec.structs.replace(config, initial_replicas=stream_count / config.replica.rated_streams)
     overflow = Overflow(config.overflow.max_streams, config.overflow.price_ratio) if config.overflow else None
     snapshot = Snapshot(time.time(), [], None, [], frozenset(), config.max_replicas, overflow=overflow)
-    snapshot = msgspec.structs.replace(snapshot, worker_shares=config.compute_worker_shares())
     plan = create_policy(config, seed=0).plan(snapshot)
     offerings = [launch.offering for launch in plan.launches for _ in range(launch.count)]
     get_price = partial(get_configured_price, config)

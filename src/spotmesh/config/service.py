@@ -105,15 +105,6 @@ class ServiceConfig(FleetConfig, frozen=True, kw_only=True):
     agent_admin_port: PositiveInt | None = None
     """If set, every agent serves metrics and probes on this port of its machine."""
 
-    def compute_worker_shares(self) -> dict[str, float]:
-        """Return each geography's share of the router workers."""
-        total_count = sum(router.worker_count for router in self.routers.values())
-        shares: dict[str, float] = {}
-        for router in self.routers.values():
-            geography = self.regions[router.region].geography
-            shares[geography] = shares.get(geography, 0.0) + router.worker_count / total_count
-        return shares
-
     def select_machine_type(self, machine_type: str) -> Self:
         """Return the configuration for an agent on that type: with its `replica` and engine arguments."""
         if not machine_type:

@@ -82,8 +82,6 @@ class Snapshot(msgspec.Struct, frozen=True):
     """None unless every router can use the endpoint, because headroom shrinks by its stream_count."""
     early_stream_count: float = 0.0
     """While demand is None, a rough estimate of its stream_count."""
-    worker_shares: Mapping[str, float] = {}
-    """By geography, the share of the configured router workers: an estimate of Demand.geography_shares."""
 
 
 class Launch(msgspec.Struct, frozen=True):

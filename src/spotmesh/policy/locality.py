@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 
 from spotmesh.config.service import FleetConfig
-from spotmesh.policy.base import Demand, Snapshot
+from spotmesh.policy.base import Demand
 from spotmesh.policy.counts import Counts
 from spotmesh.policy.floor import Requirement
 
@@ -45,11 +45,10 @@ class Locality:
         self._target_units: dict[str, float] = {}
         self._fleet_units = 1.0
         self._shares: dict[str, float] = {}
-        self._cached_share = 1.0
-        """Until it is observed, the traffic may depend on caches."""
+        self._cached_share = 0.0
         self._observed_at = -math.inf
 
-    def _observe_demand(self, now: float, demand: Demand) -> None:
+    def observe_demand(self, now: float, demand: Demand) -> None:
         if geography_shares := demand.geography_shares:
             self._cached_share = demand.cached_token_share
             weight = -math.expm1(-max(now - self._observed_at, 0.0) / SMOOTHING_S)
@@ -58,16 +57,10 @@ class Locality:
                 share = self._shares.get(name, 0.0)
                 self._shares[name] = share + weight * (geography_shares.get(name, 0.0) - share)
 
-    def update_targets(self, snapshot: Snapshot, fleet_units: float, is_first_fleet: bool) -> None:
-        """Divide `fleet_units` among the geographies by their demand.
-
-        Only a first fleet uses snapshot.worker_shares, because an inherited one followed a measurement.
-        """
-        if snapshot.demand is not None:
-            self._observe_demand(snapshot.now, snapshot.demand)
-        shares = self._shares or (snapshot.worker_shares if is_first_fleet else {})
+    def update_targets(self, fleet_units: float) -> None:
+        """Divide `fleet_units` among the geographies by their observed demand."""
         self._fleet_units = max(fleet_units, 1.0)
-        self._target_units = {name: fleet_units * shares.get(name, 0.0) for name in self._regions if shares}
+        self._target_units = {name: fleet_units * share for name, share in self._shares.items()}
 
     def build_requirements(self, units: float, held: Counts) -> list[Requirement]:
         """Return, for demand that only some regions can serve in time, its share of `units`."""

@@ -146,9 +146,9 @@ class RiskPolicy(Planner):
         self._update_headroom(draft, forecast)
         if snapshot.demand is not None:
             self._has_warm_caches = snapshot.demand.cached_token_share > 0
+            self._locality.observe_demand(snapshot.now, snapshot.demand)
         fleet_units = max(min(forecast.replicas + self._sizer.headroom, self._max_size), held.units)
-        is_first_fleet = not (self._forecaster.has_measurement or self._has_inherited_fleet)
-        self._locality.update_targets(snapshot, fleet_units, is_first_fleet)
+        self._locality.update_targets(fleet_units)
         local_units = min(forecast.replicas + self._sizer.fallback_headroom, self._max_size)
         self._requirements.required = self._floor + self._locality.build_requirements(local_units, held)
 

@@ -90,7 +90,6 @@ class SnapshotBuilder:
             is_paused=settings.mode != "running",
             cordoned_regions=settings.cordoned_regions,
             overflow=observer.overflow.get_overflow(),
-            worker_shares=self._config.compute_worker_shares(),
             prices={
                 key: price for feed in observer.price_feeds.values() for key, price in feed.prices.items()
             },

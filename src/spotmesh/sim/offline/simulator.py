@@ -106,7 +106,6 @@ def run_pass(
         max(service.max_replicas - fleet.machine_count, 0),
         prices=fleet.poll_prices(now),
         overflow=Overflow(overflow.max_streams, overflow.price_ratio) if overflow else None,
-        worker_shares=scenario.traffic.get_origin_shares(0) if demand is None else {},
     )
     fleet.apply_plan(plan := policy.plan(snapshot), now)
     return plan
