@@ -12,7 +12,7 @@ their time; [the manual](../docs/README.md) describes it today.
 | How does a request ID complete only once? | [The ledger](decisions/ledger.md), [confirmations](decisions/commit-confirmation.md), [cold starts](decisions/cold-start.md), [many workers](decisions/ledger-pacing.md), [adding shards](decisions/adding-ledger-shards.md), [partitions](decisions/ledger-forwarding.md), [etcd members](decisions/member-supervisor.md) |
 | Which requests are refused? | [Deadlines](decisions/deadline-admission.md), [priorities](decisions/priority-limits.md), [slow processes](decisions/slow-processes.md), [credit](decisions/admission.md), [overloaded routers](decisions/overload-control.md), [one slow worker](decisions/slow-worker.md), [stalls](decisions/stall-tolerance.md), [playout](decisions/link-playout.md) |
 | What happens in a partition? | [Isolated routers](decisions/isolated-routers.md), [a region's loss](decisions/region-loss.md) |
-| Which replica gets a request? | [Routing by conversation](decisions/routing.md), [the link to replicas](decisions/router-link.md), [how many links](decisions/link-budget.md), [cells](decisions/cell-windows.md) |
+| Which replica gets a request? | [Routing by conversation](decisions/routing.md), [the link to replicas](decisions/router-link.md), [how many links](decisions/link-budget.md), [cells](decisions/cell-windows.md), [replicas that stall](decisions/stalling-replicas.md) |
 | Which machines are bought, and how many? | [The risk policy](decisions/risk-policy.md), [types, prices and reservations](decisions/buying-capacity.md), [overflow](decisions/overflow.md), [the floor](decisions/replica-floor.md), [storms](decisions/storms.md), [scale-in](decisions/scale-in.md), [headroom for conversations](decisions/cache-headroom.md), [placement by geography](decisions/geographic-placement.md), [waves in all regions](decisions/wide-waves.md), [measuring](decisions/demand-by-usage.md) and [forecasting](decisions/demand-forecast.md) demand |
 | Why is no machine leaked or launched twice? | [Slot records](decisions/slot-lifecycle.md), [clouds without idempotency tokens](decisions/launch-fencing.md), [late refusals](decisions/asynchronous-refusals.md), [Compute Engine](decisions/gce-provider.md), [Azure](decisions/azure-provider.md) |
 | What keeps customers and replicas apart? | [A prompt cache per key](decisions/cache-isolation.md), [a credential per slot](decisions/slot-credentials.md) |

@@ -64,8 +64,8 @@ For 40 s, Asia's agents paused for a lognormal time with a mean of 0.3 s, and ra
 | No move in the first 4 s of a silence | 316 and 326 | 0 | Not run |
 | No move until a stall outlasts the longest one from which that replica recently recovered (60 s memory) | 341 and 385 | 1,455 and 1,442 | 688 and 2,202 |
 
-The last variant is the proposed fix. Unlike the third, it does not delay the moves from a replica that fails without earlier stalls.
-Its price is that a replica which stalls and then really fails keeps its streams for up to 4 s. That was not measured. It is not merged.
+The last variant was the proposed fix. Unlike the third, it does not delay the moves from a replica that fails without earlier stalls.
+Its price is that a replica which stalls and then really fails keeps its streams for up to 4 s. Its gain did not repeat when it was built again. [Replicas that stall](../../decisions/stalling-replicas.md) has the rules that were adopted, and their price.
 
 ## Cost
 
