@@ -22,32 +22,32 @@ hosts:
   replicas-us-east-9: {address: host-15, replicas: [aws-virginia, gcp-virginia, azure-virginia]}
   replicas-us-east-10: {address: host-16, replicas: [aws-virginia, gcp-virginia, azure-virginia]}
   replicas-us-east-11: {address: host-17, replicas: [aws-virginia, gcp-virginia, azure-virginia]}
-  replicas-us-east-12: {address: host-18, replicas: [aws-virginia, gcp-virginia, azure-virginia]}
-  replicas-us-west-1: {address: host-19, markets: [aws-oregon], replicas: [gcp-oregon, azure-quincy]}
-  replicas-us-west-2: {address: host-20, markets: [gcp-oregon], replicas: [aws-oregon, azure-quincy]}
-  replicas-us-west-3: {address: host-21, markets: [azure-quincy], replicas: [aws-oregon, gcp-oregon]}
-  replicas-us-west-4: {address: host-22, replicas: [aws-oregon, gcp-oregon, azure-quincy]}
-  replicas-us-west-5: {address: host-23, replicas: [aws-oregon, gcp-oregon, azure-quincy]}
-  replicas-us-west-6: {address: host-24, replicas: [aws-oregon, gcp-oregon, azure-quincy]}
-  replicas-us-west-7: {address: host-25, replicas: [aws-oregon, gcp-oregon, azure-quincy]}
-  replicas-us-west-8: {address: host-26, replicas: [aws-oregon, gcp-oregon, azure-quincy]}
-  replicas-us-west-9: {address: host-27, replicas: [aws-oregon, gcp-oregon, azure-quincy]}
-  replicas-europe-1: {address: host-28, markets: [aws-ireland], replicas: [gcp-groningen, azure-amsterdam]}
-  replicas-europe-2: {address: host-29, markets: [gcp-groningen], replicas: [aws-ireland, azure-amsterdam]}
-  replicas-europe-3: {address: host-30, markets: [azure-amsterdam], replicas: [aws-ireland, gcp-groningen]}
-  replicas-europe-4: {address: host-31, replicas: [aws-ireland, gcp-groningen, azure-amsterdam]}
-  replicas-europe-5: {address: host-32, replicas: [aws-ireland, gcp-groningen, azure-amsterdam]}
-  replicas-europe-6: {address: host-33, replicas: [aws-ireland, gcp-groningen, azure-amsterdam]}
-  replicas-europe-7: {address: host-34, replicas: [aws-ireland, gcp-groningen, azure-amsterdam]}
-  replicas-europe-8: {address: host-35, replicas: [aws-ireland, gcp-groningen, azure-amsterdam]}
-  replicas-europe-9: {address: host-36, replicas: [aws-ireland, gcp-groningen, azure-amsterdam]}
-  replicas-asia-1: {address: host-37, markets: [aws-tokyo], replicas: [gcp-tokyo, azure-tokyo]}
-  replicas-asia-2: {address: host-38, markets: [gcp-tokyo], replicas: [aws-tokyo, azure-tokyo]}
-  replicas-asia-3: {address: host-39, markets: [azure-tokyo], replicas: [aws-tokyo, gcp-tokyo]}
-  replicas-asia-4: {address: host-40, replicas: [aws-tokyo, gcp-tokyo, azure-tokyo]}
-  replicas-asia-5: {address: host-41, replicas: [aws-tokyo, gcp-tokyo, azure-tokyo]}
-  replicas-asia-6: {address: host-42, replicas: [aws-tokyo, gcp-tokyo, azure-tokyo]}
-  replicas-asia-7: {address: host-43, replicas: [aws-tokyo, gcp-tokyo, azure-tokyo]}
+  replicas-us-west-1: {address: host-18, markets: [aws-oregon], replicas: [gcp-oregon, azure-quincy]}
+  replicas-us-west-2: {address: host-19, markets: [gcp-oregon], replicas: [aws-oregon, azure-quincy]}
+  replicas-us-west-3: {address: host-20, markets: [azure-quincy], replicas: [aws-oregon, gcp-oregon]}
+  replicas-us-west-4: {address: host-21, replicas: [aws-oregon, gcp-oregon, azure-quincy]}
+  replicas-us-west-5: {address: host-22, replicas: [aws-oregon, gcp-oregon, azure-quincy]}
+  replicas-us-west-6: {address: host-23, replicas: [aws-oregon, gcp-oregon, azure-quincy]}
+  replicas-us-west-7: {address: host-24, replicas: [aws-oregon, gcp-oregon, azure-quincy]}
+  replicas-us-west-8: {address: host-25, replicas: [aws-oregon, gcp-oregon, azure-quincy]}
+  replicas-us-west-9: {address: host-26, replicas: [aws-oregon, gcp-oregon, azure-quincy]}
+  replicas-europe-1: {address: host-27, markets: [aws-ireland], replicas: [gcp-groningen, azure-amsterdam]}
+  replicas-europe-2: {address: host-28, markets: [gcp-groningen], replicas: [aws-ireland, azure-amsterdam]}
+  replicas-europe-3: {address: host-29, markets: [azure-amsterdam], replicas: [aws-ireland, gcp-groningen]}
+  replicas-europe-4: {address: host-30, replicas: [aws-ireland, gcp-groningen, azure-amsterdam]}
+  replicas-europe-5: {address: host-31, replicas: [aws-ireland, gcp-groningen, azure-amsterdam]}
+  replicas-europe-6: {address: host-32, replicas: [aws-ireland, gcp-groningen, azure-amsterdam]}
+  replicas-europe-7: {address: host-33, replicas: [aws-ireland, gcp-groningen, azure-amsterdam]}
+  replicas-europe-8: {address: host-34, replicas: [aws-ireland, gcp-groningen, azure-amsterdam]}
+  replicas-europe-9: {address: host-35, replicas: [aws-ireland, gcp-groningen, azure-amsterdam]}
+  replicas-asia-1: {address: host-36, markets: [aws-tokyo], replicas: [gcp-tokyo, azure-tokyo]}
+  replicas-asia-2: {address: host-37, markets: [gcp-tokyo], replicas: [aws-tokyo, azure-tokyo]}
+  replicas-asia-3: {address: host-38, markets: [azure-tokyo], replicas: [aws-tokyo, gcp-tokyo]}
+  replicas-asia-4: {address: host-39, replicas: [aws-tokyo, gcp-tokyo, azure-tokyo]}
+  replicas-asia-5: {address: host-40, replicas: [aws-tokyo, gcp-tokyo, azure-tokyo]}
+  replicas-asia-6: {address: host-41, replicas: [aws-tokyo, gcp-tokyo, azure-tokyo]}
+  replicas-asia-7: {address: host-42, replicas: [aws-tokyo, gcp-tokyo, azure-tokyo]}
+  replicas-asia-8: {address: host-43, replicas: [aws-tokyo, gcp-tokyo, azure-tokyo]}
   routers-us-east-1: {address: host-44, routers: [aws-virginia], workers_per_router: 4}
   routers-us-east-2: {address: host-45, routers: [gcp-virginia], workers_per_router: 4}
   routers-us-east-3: {address: host-46, routers: [azure-virginia], workers_per_router: 4}

@@ -185,7 +185,7 @@ Disk waits were under 0.3% on the hosts of the stores and replicas.
 A whole run at a tenth now meets the target with every promise held. But on one machine no host is slower than another, a worker has 20 links, and no packet crosses a network.
 The question is whether the target holds with 156 workers, on hosts of which some lose a third of their CPU time.
 
-Each cause of run 3 has been addressed. The ledger has two shards, and a slow writer hands over to a standby. The first fleet follows the traffic. Replicas have 37 hosts instead of 25, about 17 on each.
+The main causes of run 3 have been addressed. The ledger has two shards, and a slow writer hands over to a standby. Routers avoid replicas that stall repeatedly. The first fleet still follows price and risk. Replicas have 37 hosts instead of 25, about 17 on each.
 That is the density at which run 3's hosts were about 60% busy; at 25 they were 75 to 84% busy. The routers are unchanged. So the cluster has 82 hosts and 632 cores.
 
 ## Runs at a tenth
