@@ -48,11 +48,11 @@ def prepare_buffer_directory(config: UsageRecordsConfig, router_name: str) -> Pa
 
 
 class UsageBuffer:
-    def __init__(self, path: Path, descriptor: int) -> None:
+    def __init__(self, path: Path, descriptor: int, mmap_flags: int = 0) -> None:
         self.path = path
         self.worker_id = path.name.removesuffix(BUFFER_SUFFIX)
         self._descriptor = descriptor
-        self._memory = mmap.mmap(descriptor, 0)
+        self._memory = mmap.mmap(descriptor, 0, mmap.MAP_SHARED | mmap_flags)
         self.counters = memoryview(self._memory)[:HEADER_BYTES].cast("q")
         self.capacity = len(self._memory) - HEADER_BYTES
 
@@ -108,7 +108,8 @@ def create_buffer(config: UsageRecordsConfig, router_name: str) -> UsageBuffer:
             f"usage_records: cannot allocate buffer_bytes in {config.buffer_directory}: {error.strerror}"
         ) from None
     os.rename(temporary_path, path)
-    return UsageBuffer(path, descriptor)
+    # A page fault in a virtual machine costs as much as ten records, and a page holds about ten.
+    return UsageBuffer(path, descriptor, mmap.MAP_POPULATE)
 
 
 def open_buffer(path: Path) -> UsageBuffer:
