@@ -12,9 +12,9 @@ class TokenBucket:
         self._updated_at = -math.inf
 
     def get_token_count(self, now: float) -> float:
-        if math.inf in (self.tokens_per_s, now - self._updated_at):
-            return self._capacity
-        return min(self._capacity, self._token_count + (now - self._updated_at) * self.tokens_per_s)
+        # Infinite terms can make the count NaN, which fails the comparison.
+        count = self._token_count + (now - self._updated_at) * self.tokens_per_s
+        return count if count < self._capacity and self.tokens_per_s < math.inf else self._capacity
 
     def take_token(self, now: float) -> bool:
         """Return False, and take nothing, if there is no whole token. Rounding errors do not count."""
