@@ -4,18 +4,18 @@ import random
 
 import pytest
 
-from spotmesh.router.process.peer_weights import PeerWeights
+from spotmesh.router.process.peer_weights import PeerWeights, RouterLoad
 from spotmesh.router.telemetry.messages import PeerRoom
 from tests.support.data_plane import format_request, start_data_plane, wait_until
 
 
 def create_monitor(own_weights, peer_weights, asked_addresses, messages):
-    async def fetch_weight(address):
+    async def fetch_load(address):
         asked_addresses.append(address)
-        return peer_weights[address]
+        return RouterLoad(peer_weights[address])
 
     return PeerWeights(
-        list(peer_weights), lambda: own_weights[0], fetch_weight, messages.append, random.Random(1)
+        list(peer_weights), lambda: RouterLoad(own_weights[0]), fetch_load, messages.append, random.Random(1)
     )
 
 
@@ -44,6 +44,40 @@ async def test_only_router_with_room_among_many_is_found_and_kept():
     for _ in range(200):
         await monitor.compare_weights()
     assert messages == [PeerRoom(False), PeerRoom(True)]
+
+
+@pytest.mark.parametrize(
+    ("peer", "expected_share"),
+    [
+        pytest.param(RouterLoad(0.05, 2000, 2), 0.6, id="slow peer"),
+        pytest.param(RouterLoad(0.5, 2000, 2), 0.6, id="peer that has stopped shedding"),
+        pytest.param(RouterLoad(0.05, 2000, 4), 0.4, id="larger slow peer"),
+        pytest.param(RouterLoad(0.3, 10_000, 2), 1.0, id="surge at both"),
+        pytest.param(RouterLoad(0.1, 14_000, 2), 1.0, id="larger surge at the peer"),
+        pytest.param(RouterLoad(1.0, 0, 2), 1.0, id="idle backup"),
+        pytest.param(RouterLoad(0.0), 1.0, id="no reply"),
+    ],
+)
+async def test_streams_from_a_slow_router_are_not_own_demand(peer, expected_share):
+    async def fetch_load(_):
+        return peer
+
+    messages = [PeerRoom(True)]
+    monitor = PeerWeights(
+        ["a"], lambda: RouterLoad(0.4, 10_000, 2), fetch_load, messages.append, random.Random(1)
+    )
+    await monitor.compare_weights()
+    assert messages[-1].demand_share == pytest.approx(expected_share)
+
+
+async def test_worker_judges_a_surge_without_the_moved_streams(tmp_path, monkeypatch):
+    async with start_data_plane(tmp_path) as plane:
+        admission = plane.worker.dispatcher.admission
+        monkeypatch.setattr(plane.worker.dispatcher, "count_generating_streams", lambda: 5000)
+        monkeypatch.setattr(plane.worker._group, "exchange_stream_count", lambda *_: 5000.0)
+        await wait_until(lambda: admission.mean_stream_count == 5000 and admission.capacity.is_surge)
+        plane.supervisor.send(PeerRoom(False, 0.6))
+        await wait_until(lambda: not admission.capacity.is_surge)
 
 
 async def test_transports_are_not_sent_to_routers_without_room(tmp_path, monkeypatch):

@@ -45,7 +45,7 @@ class Admission:
         self.prefers_sibling = False
         """Clients should reconnect, since their TLS connections cannot be passed to a sibling with room."""
         self.mean_stream_count = math.inf
-        """Of the router's workers."""
+        """Of the router's workers, without the streams that have moved here from slower routers."""
         self.backlog_s = 0.0
         self.committing_count = 0
         """The streams that only wait for the ledger."""

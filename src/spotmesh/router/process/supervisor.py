@@ -27,7 +27,13 @@ from spotmesh.router.process.certificate_expiry import CertificateExpiry
 from spotmesh.router.process.controller_links import ControllerLinks
 from spotmesh.router.process.isolation_monitor import UPTIMES_PATH, IsolationMonitor
 from spotmesh.router.process.limit_exchange import KEY_USAGE_PATH, LimitExchange
-from spotmesh.router.process.peer_weights import WEIGHT_PATH, PeerWeights, fetch_weight, list_peer_addresses
+from spotmesh.router.process.peer_weights import (
+    WEIGHT_PATH,
+    PeerWeights,
+    RouterLoad,
+    fetch_load,
+    list_peer_addresses,
+)
 from spotmesh.router.process.secret_files import SecretFiles
 from spotmesh.router.process.startup_checks import check_worker_cpus, claim_addresses
 from spotmesh.router.process.weight_port import (
@@ -92,8 +98,8 @@ class Supervisor:
         self._monitor = IsolationMonitor(config, name, time.monotonic, self._pool.broadcast)
         self._peer_weights = PeerWeights(
             list_peer_addresses(config, name),
-            self._get_serving_weight,
-            partial(fetch_weight, config.security),
+            self._get_serving_load,
+            partial(fetch_load, config.security),
             self._broadcast_change,
             random.Random(),
         )
@@ -178,12 +184,13 @@ class Supervisor:
     async def _get_uptimes(self, _: web.Request) -> web.Response:
         return web.json_response(self._monitor.get_uptimes_s())
 
-    def _get_serving_weight(self) -> float:
+    def _get_serving_load(self) -> RouterLoad:
         """A router that starts, drains or lacks a dependency sends its clients elsewhere in any case."""
-        return 1.0 if self._get_unready_reason() else self._pool.get_weight()
+        return RouterLoad(1.0) if self._get_unready_reason() else self._pool.get_load()
 
     async def _get_weight(self, _: web.Request) -> web.Response:
-        return web.json_response(0.0 if self._get_unready_reason() else self._pool.get_weight())
+        load = RouterLoad(0.0) if self._get_unready_reason() else self._pool.get_load()
+        return web.json_response(msgspec.to_builtins(load))
 
     async def _list_replicas(self, _: web.Request) -> web.Response:
         return web.json_response(body=msgspec.json.encode(list(self._directory.entries.values())))

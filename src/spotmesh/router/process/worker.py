@@ -83,6 +83,7 @@ class _SupervisorLink(Link[SupervisorMessage]):
         self._subset = subset
         self.has_directory = False
         self.isolation = Isolation()
+        self.demand_share = 1.0
 
     def handle_message(self, message: SupervisorMessage) -> None:
         if isinstance(message, KeyLevels):
@@ -93,6 +94,7 @@ class _SupervisorLink(Link[SupervisorMessage]):
             self.isolation = message
         elif isinstance(message, PeerRoom):
             self._api.completions.has_peer_room = message.has_room
+            self.demand_share = message.demand_share
         elif isinstance(message, LiveSettings):
             config = merge_live_settings(self._config, message.settings)
             self._api.set_config(config)
@@ -256,7 +258,8 @@ class Worker:
         self.dispatcher.set_flush_interval(admission.capacity.flush_interval_s)
         if listener is not None:
             stream_count = len(self.dispatcher.streams) - admission.committing_count
-            admission.mean_stream_count = self._group.exchange_stream_count(self._index, stream_count)
+            mean_count = self._group.exchange_stream_count(self._index, stream_count)
+            admission.mean_stream_count = mean_count * self._supervisor.demand_share
             load = admission.get_handoff_load() if self.dispatcher.balancer.links else math.inf
             listener.run_tick(load, admission.get_weight(), accepts_handoffs=admission.accepts_handoffs)
             admission.prefers_sibling = self._tls is not None and listener.handoff_target is not None

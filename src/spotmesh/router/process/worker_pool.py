@@ -14,6 +14,7 @@ import msgspec
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.key_usage import KeyUsage, KeyUsages
+from spotmesh.router.process.peer_weights import RouterLoad
 from spotmesh.router.process.siblings import SiblingGroup
 from spotmesh.router.process.worker import run_worker
 from spotmesh.router.telemetry.messages import SupervisorMessage, WorkerMessage, WorkerReport
@@ -100,6 +101,10 @@ class WorkerPool:
     def get_weight(self) -> float:
         """Return this router's weight for a load balancer: 1 while every worker has room, down to 0."""
         return self._group.get_weight() if self._group else 0.0
+
+    def get_load(self) -> RouterLoad:
+        stream_count = sum(report.stream_count - report.committing_count for report in self.reports.values())
+        return RouterLoad(self.get_weight(), stream_count, len(self.reports))
 
     def get_pids(self) -> list[int | None]:
         return [process.pid for link, process in self._workers.items() if not link.retired.is_set()]

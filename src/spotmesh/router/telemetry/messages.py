@@ -31,6 +31,8 @@ class Isolation(msgspec.Struct, tag=True):
 class PeerRoom(msgspec.Struct, tag=True):
     has_room: bool
     """False while this router is loaded, and no other that it has asked is clearly less so."""
+    demand_share: float = 1.0
+    """Of this router's open streams. The rest has moved here from slower routers, so it is no surge."""
 
 
 class LiveSettings(msgspec.Struct, tag=True):
