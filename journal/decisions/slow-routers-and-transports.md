@@ -69,3 +69,34 @@ Two weighted routers of one worker, with 70 links and 150 turns/s each, reproduc
 
 The spread between runs hides any gain, and each variant with more time for requests starved the streams in a lasting overload. None was kept.
 A worker with under half of the CPU time that it needs cannot serve a second's arrivals in time. It would have to refuse the newest requests first, while their refusal is still timely. That was not built.
+
+## The neighbor refused, not the slow router
+
+A shortened `slow-routers.yaml` had [13,420 bad per million with weighted clients](stall-tolerance.md#shortened-runs-of-slow-routersyaml-with-two-workers-per-router), and nobody had traced which router refused.
+**I expected the slow router's first second. But its weight falls within 0.3 to 0.6 s, and in a whole `agents.yaml` at a tenth its throttle cost one request.**
+
+Two routers of two workers, with 390 plain requests/s per worker and 48 replicas, reproduce the miss. One gets 0.3 of a core for 24 s. A log of every tick showed the cause.
+The weights moved four fifths of the requests to the neighbor. It took that steep rise for a surge, and limited each worker to 500 requests/s to keep its streams smooth.
+Its load thus stayed near 1, and its weight at three times the slow router's, so the requests kept coming. It refused half of the attempts, while the slow router refused almost none.
+
+| Option | Verdict |
+| --- | --- |
+| A weight that falls to 0 as the admission limit nears | Not built. The limit moves by a third from tick to tick, and a balancer polls twice a second. In a real surge all weights would be noise around 0. |
+| No surge control behind a balancer | Not built. A real surge would then harm the open streams. |
+| **A surge is judged on the mean streams per worker of the loaded routers** | Chosen. Siblings already do that. Moving requests leaves the mean unchanged, and a surge raises it. The supervisors' probes of each other's weights carry the counts. |
+
+The two versions ran alternately on 20 shared AMD EPYC vCPUs, with 73,578 requests per run. In the third pair the vCPUs waited 560 s per run for their host, and both runs were invalid.
+
+| | Before | With the routers' mean |
+| --- | --- | --- |
+| Bad requests | 7,348, 0, 15,773 | 0, 0, 562 |
+| Late refusals without a fault | 0, 0, 7,690 | 0, 0, 0 |
+| Streams with a long gap, without a fault | 14%, 0.4%, 83% | 3.2%, 2.2%, 67% |
+
+**The price:** the neighbor carries up to 5,000 streams per worker, three times the planned load, so `smooth_streams` broke in every run. The old code kept it in the one run in which it stayed just under its limit.
+
+An earlier set of six runs was void: I had given it 24 replicas, which held only three quarters of the load.
+
+**Static clients remain a miss.** One router with 440 requests/s per worker and 0.3 of a core had 16,096 to 20,707 bad requests in those runs, of about 21,000 during the throttle, with either version.
+Such a worker needs about 0.35 of a core at the longest interval. Once it refuses, each request comes three times, and the refusals take the CPU time that could have served most of them.
+Only `x-should-retry: false` on every such refusal would end that. It was not built, since a client would then get an error where it now gets a late answer.
