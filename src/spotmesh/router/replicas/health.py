@@ -86,7 +86,9 @@ class LinkHealth:
         if self.silent_s <= SILENCE_TIMEOUT_S:
             self.recovered_silence_s -= self.recovered_silence_s * interval_s / SILENCE_MEMORY_S
         self._previous_silent_s = self.silent_s = self.silent_s + interval_s
-        self._load.recent_silence_s = max(self.recovered_silence_s, self.silent_s, MAX_HEARTBEAT_GAP_S)
+        # The rounding error of a sum of ticks must not break a tie between the costs of healthy replicas.
+        silence_s = round(max(self.recovered_silence_s, self.silent_s), 6)
+        self._load.recent_silence_s = max(silence_s, MAX_HEARTBEAT_GAP_S)
 
 
 def update_ejections(links: Collection[LinkHealth], interval_s: float) -> None:
