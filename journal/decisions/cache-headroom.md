@@ -59,6 +59,20 @@ A turn that finds its replica full misses the cache, so a fleet that is 3% above
 One valid run of *agents* at a tenth, cut to 420 s with two waves and 60 s scored, cost 0.429, where 0.46 is allowed at that size. It started 62 machines, added 2 in the ramp and 5 for lost ones, and retired none.
 It missed the limit on bad requests, and broke a promise. The full scale and *agents-mixed* were not run with these changes.
 
+## Is the fleet larger than it must be?
+
+The third full-scale run forecast 548 replicas for a demand of 495, and cost 0.450. The sizing was left unchanged, for these reasons:
+
+- A whole live run of *agents* at a tenth had 88.8% cached, and forecast 50.0 to 50.5 for a demand of 49.5. It cost 0.421, with 80 bad per million, or 21 without regenerated tool calls.
+  So the high forecast does not occur on hosts with enough CPU time. The run's lower cached share remains its likely cause, and the leader now logs that share with its launches.
+- [In virtual time](../measurements/goodput.md), the scenario had 83 bad per million on 600 replicas and 382 on 560. The policy keeps 581 ready on average.
+- A prefill rate of 9,000 tokens/s instead of 10,000 has the effect of a cached share that is about 0.015 lower. With it, at a tenth and on two seeds, a 2% loss without notice gave 4 and 8 bad requests on 600 replicas, 1 and 2 on 630, and none on 660.
+  The usual rate gave 9 and 3 on 580. But the cached share then stayed near 0.89, so these runs do not show what a fleet at 0.86 needs.
+
+The affinity reserve is added even where prefill sizes the fleet, and streams thus have room already. Dropping it there would have saved about 0.017 in that run. It was not tried, because no run shows that it is safe.
+
+*agents-mixed* at a tenth cost 0.384, with 114 bad per million, or 93 without regenerated calls. Of those calls 45 were late, where 24 were unavoidable. Late first tokens came at a steady rate from the start, and the checker gave most to engines. Their cause was not traced.
+
 ## What failed
 
 | Attempt | Result |

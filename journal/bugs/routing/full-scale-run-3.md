@@ -44,7 +44,7 @@ There were two reasons for the placement:
 2. From 380 s on, every us-east region was sold out or reclaiming for most of the time. Only 27 of 167 later launches went there, and 43 went to Asia.
 
 **Proposed:** until demand is observed, take each geography's share of the configured router workers as its share of the demand. Here that is 33, 26, 26 and 15%.
-Price a borrowed replica by the requests that it makes late. This was not built. It concentrates the fleet, so it needs the weekly traces first.
+Price a borrowed replica by the requests that it makes late. [Such a first fleet did worse in storms](../../decisions/geographic-placement.md), so only later launches follow the traffic.
 
 ## Moves from silent links
 
@@ -78,3 +78,4 @@ The run billed about 669 machines for a demand of 495. A cost of 0.413 allows 61
 - The 34 retirements at 1,240 s came after the traffic had ended at 1,200 s. They are not scored.
 
 **Proposed:** log the stream count, prompt rate and cached share with each launch decision. Repeat the run with enough CPU time in Asia before changing the policy, since every move is a cache miss.
+The log was added, and [the sizing was kept](../../decisions/cache-headroom.md#is-the-fleet-larger-than-it-must-be).
