@@ -16,7 +16,6 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 TIME_SLICE_S = 0.01
 """Of CPU time for reads, before sends and timers get a turn. It is 100 ms on a tenth of a core."""
 _DEFERRED_BATCH_SIZE = 8
-"""Deferred calls per iteration while sockets wait to be read. Otherwise they get a whole time slice."""
 
 Source = Callable[[], Iterator[object]]
 """Takes one new connection per step, until none waits."""
@@ -76,7 +75,7 @@ class ClientPoller:
         _run_slice(source(), TIME_SLICE_S)
 
     def defer_waiting(self, accepts: Sequence[Callable[[], object]]) -> None:
-        """Run accepts, and read the readable sockets, as deferred calls, so that new requests go first.
+        """Run accepts, and read the readable sockets, a few per iteration, so that new requests go first.
 
         Both are taken newest first, since only those can still be answered in time.
         """
@@ -172,7 +171,7 @@ class ClientPoller:
         self.batch_count += 1
         self._is_deferred_scheduled = False
         try:
-            calls = (self._deferred.popleft()() for _ in range(len(self._deferred)))
-            _run_slice(itertools.islice(calls, _DEFERRED_BATCH_SIZE if self._backlog else None), TIME_SLICE_S)
+            for _ in range(min(len(self._deferred), _DEFERRED_BATCH_SIZE)):
+                self._deferred.popleft()()
         finally:
             self._schedule_deferred()
