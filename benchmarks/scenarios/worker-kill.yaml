@@ -1,6 +1,6 @@
-# A router of one worker is killed at its rated 1,600 streams, and an idle router takes its clients.
-# Run it on 12 idle cores, with --policy on-demand --set policy.extra_replicas=10000 --set harness.pin_cpus=true
-# --set harness.generators=6 --set routers.router-aws-virginia-1.worker_count=2.
+# A router is killed at one worker's rated 1,600 streams, and an idle router of one worker takes its clients.
+# Run it on 10 idle cores, with --policy on-demand --set policy.extra_replicas=10000 --set harness.pin_cpus=true
+# --set harness.generators=6.
 extends: one-worker.yaml
 name: worker-kill
 seed: 1  # It selects the busy router.

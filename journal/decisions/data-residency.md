@@ -82,4 +82,4 @@ Offline, for an hour: 500 replicas of demand in 12 regions, a third of it limite
 
 The first live run of `examples/short/residency.yaml` had no bad request among 26,599, and no leak. It was invalid, because the host lost 22% of its CPU time.
 The second was valid, with 0.1% steal time. No request was bad or refused, and all 9,017 limited prompts in the engines' logs were in Europe. The wave took 2 of about 30 machines, without a notice.
-With 26,599 requests, no bad one bounds the rate at about 110 per million (95%).
+A third run, with seed 21 and later code, was also valid, with no leak and no bad request among 26,446. Together the two bound the rate at about 57 per million (95%).

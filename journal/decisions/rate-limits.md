@@ -43,6 +43,7 @@ The first minute has 2.00 to 2.05 times the limit: the full bucket and its refil
 A smaller bucket would refuse clients that stay below their limit in every minute.
 
 On real processes, `test_usage_under_faults.py` admitted 97% to 99% of the allowance in five runs, while the leader and both routers were killed in turn.
+In one run with 6,000 tokens per minute, the leader and a router were killed, and the other servers reloaded their certificates. Four windows of a minute, from 30 s on, had 98% to 102% of the limit.
 
 ## Cost
 

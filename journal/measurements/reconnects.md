@@ -16,15 +16,50 @@ The targets were that every stream completes, a p99 pause under 1 s, and a work 
 | 1,640, with receipts | 1, on 10 reserved cores | 0.91 s | 1.19 s | 0 of 7,221 | Yes | 6.9% |
 | 2,971 | 2 | 0.91 s | 1.18 s | 0 of 13,191 | No: generators lagged by 50 ms | 0.7% |
 
-**One survivor misses the target.** Its streams got their next token at an even 470 µs each, so the pause is its CPU time. In a profile on starved cores, no step took over a quarter of a reconnect.
-Skipping the body's parse, and batching the Attach messages, would save about 12% by that profile, where 20% are needed. Neither was built.
+**One survivor missed the target.** Its streams got their next token at an even 470 µs each, so the pause is its CPU time. In a profile on starved cores, no step took over a quarter of a reconnect.
+Skipping the body's parse, and batching the Attach messages, would save about 12% by that profile, where 20% are needed. Both were [built later](#one-survivor).
 
 In a larger run, 72 of the 85 late first tokens around a router's death were its own requests in prefill. Their reconnects waited at the sibling behind all others, and many timed out.
-A streaming reconnect without output is now served like a new request. Its gain was not measured.
+A streaming reconnect without output is now served like a new request. Its gain was not measured alone. With it, `agents.yaml` at a tenth of its fleet had 1 and 0 bad requests at its two router deaths,
+with 5,119 reconnects and a p99 pause of 2.1 s. That run preceded the changes in the next section.
 
 **Kills between the commit and the marker.** In a patched copy, each of six workers killed itself when it received a grant, before the marker, about every 10 s.
 There were 71 kills in 120 s, with 228 streams waiting for their commit. All 11,692 scored requests completed, so no ID was used up, and the amplification was 1.001.
 The cores were shared. The checker did not know of the kills, so it reported 85 connections that closed without a response.
+
+### One survivor
+
+A sampling profiler ran in the surviving worker from the first reconnect to the 99th percentile of the replays. The cores were crowded, so the table has CPU time, from one run each.
+Some rows overlap, and both totals include the profiler.
+
+| Milliseconds | Before | After |
+| --- | --- | --- |
+| Accepting connections, and parsing HTTP | 170 | 113 |
+| Admitting reconnects | 288 | 76 |
+| Parsing JSON, also of new requests | 112 | 33 |
+| Writing to links | 109 | 26 |
+| New requests | 237 | 114 |
+| Sending tokens | 206 | 67 |
+| All | 1,571 | 726 |
+
+**A wrong guess:** that the gain would be only the 12% of the two removed steps. New requests, tokens and commits keep arriving during the takeover, so a shorter one also has less of that work.
+The crowded cores exaggerate this effect.
+
+- **Batches.** A replica gets all Attach messages of an iteration in one write. Deferred reconnects get a whole time slice while no socket waits, instead of eight per iteration.
+- **No second parse.** The cursor has the fields that the first router parsed, since it authenticates the body. A body that the parser repaired, or one with a long `user`, is parsed again.
+
+The versions then alternated on 10 reserved cores without steal time. Every run was valid, with about 1,610 reconnects, no bad request among 7,221, and an amplification of 1.000.
+
+| Code | Pause, p50 | p99 |
+| --- | --- | --- |
+| Before | 0.72, 0.67, 0.58 s | 0.94, 0.98, 0.75 s |
+| Batches alone | 0.65 s | 0.77 s |
+| Both | 0.55, 0.47, 0.67 s | 0.65, 0.54, 0.79 s |
+
+The mean p99 fell by a quarter, but the ranges overlap, and one run does not separate the two changes. The earlier code also stayed just under 1 s here, so the 1.19 s above was partly its steal time.
+The median client sent its reconnect 0.15 s after the kill.
+
+A body that arrives in several reads is still scanned for the JSON limits, although a reconnect no longer needs that. It matters only for long prompts, and was not measured.
 
 ### Earlier runs on shared cores
 
