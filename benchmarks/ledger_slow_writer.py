@@ -37,7 +37,8 @@ from benchmarks.ledger import generate_load
 from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.security import SecurityConfig
 types = tuple[LedgerConfig, SecurityConfig, int, float, float, float]
-pickle.dump(generate_load(*msgspec.json.decode(sys.argv[1], type=types)), sys.stdout.buffer)
+with open(sys.argv[2], "wb") as file:
+    pickle.dump(generate_load(*msgspec.json.decode(sys.argv[1], type=types)), file)
 """
 
 
@@ -77,10 +78,12 @@ def select_checkout(options, name):
 
 
 async def run_load_process(options, name, arguments):
-    with select_checkout(options, name) as directory:
-        command = [sys.executable, "-c", LOAD_SCRIPT, msgspec.json.encode(arguments)]
-        process = subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE)
-    return pickle.loads((await asyncio.to_thread(process.communicate))[0])
+    with tempfile.NamedTemporaryFile() as result_file:
+        with select_checkout(options, name) as directory:
+            command = [sys.executable, "-c", LOAD_SCRIPT, msgspec.json.encode(arguments), result_file.name]
+            process = subprocess.Popen(command, cwd=directory)
+        await asyncio.to_thread(process.wait)
+        return pickle.load(result_file)
 
 
 async def run_benchmark(options, directory):

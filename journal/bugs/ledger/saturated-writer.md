@@ -65,6 +65,21 @@ A slow writer now gives its role to a standby. [The reference](../../../docs/ref
 Safety is unchanged, because these messages only decide when a server tries an append. `tests/ledger/test_handover.py` runs real servers and clients in virtual time, under random pauses and late writes.
 It also lets every standby act as the successor at once. No ID is granted twice, and the same run fails without the compare.
 
+`benchmarks/ledger_slow_writer.py` stops a server for two thirds of every 60 ms. It ran three servers, one etcd member on tmpfs and 128 workers at 25,000 IDs/s, on five reserved cores without steal time.
+The versions alternated. Runs lasted 30 s, or 60 s with all servers throttled. Every verdict was the expected one.
+
+| Throttled | Version | Handovers, s after the start | Median commit in the second half, ms | Its p99, ms | Longest commit of the run, ms |
+| --- | --- | --- | --- | --- | --- |
+| The writer | Before | None | 263, 301, 278 | 474, 638, 505 | 611, 740, 731 |
+| The writer | After | One: 6.4, 5.2, 5.8 | 90, 91, 90 | 146, 146, 147 | 572, 473, 879 |
+| The writer, with one standby and half of the workers of 0.3.0 | After | One: 5.5 | 75 | 140 | 561 |
+| All three | Before | None | 272 | 715 | 901 |
+| All three | After | 5.9 and 12.7, then none | 252 | 531 | 1,258 |
+| None, with 256 workers for 20 s | After | None | 126 | 185 | 217 |
+
+So a handover that gains nothing has a price: with all three throttled, 0.18% of the commits took over 1 s, where none had. This load does not reproduce the collapse to one append a second.
+On shared cores, the handover came after 5.8 s at a load average of 24, with a longest commit of 1.1 s. At a load of 108 the generators were starved too, commits took up to 34 s, and no server handed over.
+
 **Two mistakes in the first version.** A server that had just started had no samples, and offered a delay of 0. And the writer's loop delay was counted twice when it compared store latencies, so a distant standby was named.
 
 **Limits.** A slow writer of 0.3.0 is not left. The successor has no soft claims until the workers repeat them, as after any failover, so [a duplicate can begin](late-claim-verdicts.md) in that moment.
