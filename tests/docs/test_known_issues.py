@@ -16,6 +16,6 @@ def list_expected_failure_ids():
     return {bug_id for reason in reasons if re.match(BUG_ID, reason) for bug_id in reason.split(", ")}
 
 
-def test_each_expected_failure_has_an_entry_and_each_entry_has_a_test_or_a_dagger():
+def test_each_expected_failure_has_an_entry_and_each_entry_has_a_test():
     lines = re.findall(r"^ID: .*$", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
-    assert set(re.findall(rf"`({BUG_ID})`(?!†)", "\n".join(lines))) == list_expected_failure_ids()
+    assert set(re.findall(rf"`({BUG_ID})`", "\n".join(lines))) == list_expected_failure_ids()

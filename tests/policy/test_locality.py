@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from spotmesh.policy.locality import MAX_PREMIUM
@@ -11,8 +12,8 @@ from tests.support.policy import build_regions, build_scenario, run_policy
 EAST_SHARE = 0.7
 
 
-def compute_final_east_share(cached_share, round_trip_ms=160, west_spot_price=10):
-    """Double the demand, and return the eastern regions' share of the replicas."""
+def compute_final_east_share(cached_share, round_trip_ms=160, west_spot_price=10, final_demand=200):
+    """Change the demand from 100 to final_demand, and return the eastern regions' share of the replicas."""
 
     def add_cache(snapshot):
         demand = snapshot.demand and replace(snapshot.demand, cached_token_share=cached_share)
@@ -23,7 +24,7 @@ def compute_final_east_share(cached_share, round_trip_ms=160, west_spot_price=10
         for name, region in build_regions(80).items()
     }
     scenario = build_scenario(
-        [(0, 100), (600, 100), (1500, 200)],
+        [(0, 100), (600, 100), (1500, final_demand)],
         duration_s=2000,
         load_time_s=360,
         regions=regions,
@@ -37,6 +38,11 @@ def compute_final_east_share(cached_share, round_trip_ms=160, west_spot_price=10
 
 def test_growth_follows_the_demand_as_far_as_it_depends_on_caches():
     assert compute_final_east_share(0.0) + 0.03 < compute_final_east_share(0.9) < EAST_SHARE
+
+
+@pytest.mark.xfail(reason="full-scale-run-3", raises=AssertionError, strict=True)
+def test_first_fleet_follows_a_constant_demand_that_depends_on_caches():
+    assert compute_final_east_share(0.9, final_demand=100) > EAST_SHARE - 0.1
 
 
 def test_local_round_trip_does_not_concentrate_the_fleet():
