@@ -7,6 +7,7 @@ import httpx2
 import pytest
 
 from spotmesh.protocol.ledger import Verdict
+from spotmesh.router.streams.stream import State
 from tests.router.dispatch.test_reconnection import FIELDS
 from tests.support.data_plane import wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
@@ -88,3 +89,16 @@ async def test_stream_completes_although_an_abandoned_attempt_holds_the_claim(tm
         assert await late_verdict is Verdict.IN_PROGRESS
         stream.on_claim_verdict(late_verdict.result())
         assert await stream.finish()
+
+
+@pytest.mark.parametrize("verdict", [Verdict.GRANTED, Verdict.IN_PROGRESS])
+async def test_finished_stream_that_waits_for_a_forwarded_claim_completes_at_its_verdict(tmp_path, verdict):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], ttft_target_s=600) as pair:
+        stream = await BegunStream().start(pair.first, engine, ManualClient(FIELDS))
+        (router_stream,) = pair.first.dispatcher.streams
+        pair.first.dispatcher.ledger.is_forwarded = lambda _: True
+        stream.generation.finish()
+        await wait_until(lambda: router_stream.state is State.COMMITTING)
+        stream.on_claim_verdict(verdict)
+        await wait_until(stream.exchange.done)
+        assert stream.client.response.is_complete

@@ -293,12 +293,10 @@ class Stream(AccountedStream):
             self._attempt.commit_id(self._handle_claim_verdict, self._handle_commit_verdict)
 
     def _handle_claim_verdict(self, verdict: Verdict) -> None:
-        if verdict is Verdict.GRANTED:
+        # The claim's holder may have failed, or have been refused by another server. So a stream that has
+        # begun continues without the claim, and only a commit of its ID ends it.
+        if verdict is Verdict.GRANTED or (verdict is Verdict.IN_PROGRESS and self.has_head):
             self._stop_holding()
-        elif verdict is Verdict.IN_PROGRESS and self.has_head:
-            # The claim's holder may have failed, or have been refused by another server. So a stream that has
-            # begun continues without the claim, and only a commit of its ID ends it.
-            self._is_claim_pending = False
         else:
             self.count_event("duplicates")
             assert self._attempt is not None
