@@ -233,6 +233,7 @@ class Fleet:
             patch("spotmesh.agent.streams.outbox._get_flush_phase_s", lambda: 0.0),
             # Engines send no tokens after the first, but withhold none.
             patch.object(ReplicaLink, "get_silent_s", lambda link, stream: 0.0),
+            patch.object(ReplicaLink, "has_recent_output", lambda link, stream, max_age_s: True),
             # Sets of links must have the same order in every run.
             patch.object(ReplicaLink, "__hash__", lambda link: int(link.entry.address)),
         ):

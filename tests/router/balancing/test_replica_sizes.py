@@ -48,3 +48,31 @@ def test_agent_that_reports_no_figures_has_the_configured_ones(tmp_path, monkeyp
         worker = plane.add_worker()
         attempts = plane.send_requests(120, 0.01, lambda: plane.send_request(worker, max_tokens=100))
     assert 100 <= count_outcomes(attempts)["open"] <= 106
+
+
+def add_fast_replica(plane):
+    figures = {"prefill_tokens_per_s": 4 * plane.config.replica.prefill_tokens_per_s}
+    plane.add_replicas(1, engine_spec=msgspec.structs.replace(plane.config.replica, **figures), **figures)
+
+
+@pytest.mark.parametrize("has_reuse", [False, True])
+@pytest.mark.parametrize(("token_count", "expected_slot_id"), [(500, "slot-0"), (2000, "slot-1")])
+def test_prompt_skips_the_nearest_replica_only_if_its_prefill_would_be_late(
+    tmp_path, has_reuse, token_count, expected_slot_id
+):
+    with simulate_data_plane(tmp_path, 1, longest_round_trip_s=0.23, prefill_tokens_per_s=1000) as plane:
+        add_fast_replica(plane)
+        attempt = plane.send_request(plane.add_worker([0.002, 0.03], has_reuse=has_reuse), token_count)
+        plane.loop.run_for(3)
+    assert attempt.stream.slot_id == expected_slot_id
+    assert attempt.ttft_s < plane.config.ttft_target_s
+
+
+def test_prompts_that_are_late_anywhere_use_the_faster_replica_first(tmp_path):
+    with simulate_data_plane(tmp_path, 1, prefill_tokens_per_s=1000) as plane:
+        add_fast_replica(plane)
+        worker = plane.add_worker()
+        attempts = plane.send_requests(2, 0.1, lambda: plane.send_request(worker, 8000))
+        plane.loop.run_for(10)
+    assert [attempt.stream.slot_id for attempt in attempts] == ["slot-1", "slot-0"]
+    assert count_outcomes(attempts) == {"complete": 2}

@@ -5,7 +5,7 @@ from collections import OrderedDict
 from collections.abc import Iterator
 
 from spotmesh.config.service import ServiceConfig
-from spotmesh.protocol.bounds import BATCH_S, ReplicaBounds
+from spotmesh.protocol.bounds import BATCH_S, MAX_SLOWDOWN_S, ReplicaBounds
 from spotmesh.protocol.load import Warm
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.router.balancing.cell_links import CellLinks
@@ -18,6 +18,8 @@ from spotmesh.router.streams.stream import Stream
 MAX_RETAINED_BYTES = 32 << 20
 MAX_RETAINED_S = 600.0
 """A worker keeps each recent conversation's last request, to warm those that are idle during a notice."""
+MAX_WITHHELD_S = MAX_SLOWDOWN_S / 2
+"""A handover generates withheld output again, such as a tool call. The resume needs the other half."""
 
 
 def _send_warming(request: CompletionRequest, successor: ReplicaLink) -> None:
@@ -98,8 +100,8 @@ class CacheWarmer:
             and request.affinity_key != 0
             and stream.is_resumable
             and not (stream.is_pinned or request.is_flex)
-            # Withheld output, such as a tool call, would be generated again, which is surely late.
-            and not link.get_silent_s(stream)
+            # After more withheld output a handover is late, while the answer may still end in time here.
+            and link.has_recent_output(stream, MAX_WITHHELD_S)
         )
 
     def _list_idle_keys(self, slot_ids: list[str]) -> dict[str, list[int]]:

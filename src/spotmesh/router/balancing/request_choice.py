@@ -21,6 +21,13 @@ def _get_total_utilization(link: ReplicaLink) -> float:
     return link.load.total_stream_count / link.load.bounds.rated_streams
 
 
+def _compute_prompt_cost(link: ReplicaLink, token_count: int) -> float:
+    """Only a late prefill counts. Otherwise the fastest replicas would get every conversation."""
+    load = link.load
+    is_in_time = load.can_prefill_in_time(token_count)
+    return load.cost if is_in_time else load.cost + load.estimate_prefill_s(token_count)
+
+
 class RequestChooser:
     def __init__(self, rules: CapacityRules, cell: CellLinks) -> None:
         self._rules = rules
@@ -71,8 +78,9 @@ class RequestChooser:
             return link
         # A second sample precedes a refusal. It may yield replicas that are slow or under notice.
         sample = sample_distinct_links(links)
+        token_count = placement.request.prompt_token_count
         ranks = {
-            link: (impairment, link.load.cost)
+            link: (impairment, _compute_prompt_cost(link, token_count))
             for link in sample
             if link is not placement.failed_link
             and has_capacity(link, placement, is_holder=False)
@@ -85,7 +93,8 @@ class RequestChooser:
         return min(ranks, key=ranks.__getitem__, default=None)
 
     def _choose_from_sample(self, links: list[ReplicaLink], placement: Placement) -> ReplicaLink | None:
-        request = placement.request
+        """A replica whose prefill rate is too low for the prompt is chosen only if no faster one has room."""
+        request, late_links = placement.request, []
         sample = self._cell.sample_lasting_links(request) if request.affinity_key else sample_links(links)
         for link in sorted(sample, key=_get_total_utilization if request.is_flex else get_cost):
             if (
@@ -94,8 +103,11 @@ class RequestChooser:
                 and not self._rules.get_impairment(link, placement, is_holder=False)
                 and not _is_contended(link, placement)
             ):
-                return link
-        return None
+                if request.is_flex or link.load.can_prefill_in_time(request.prompt_token_count):
+                    return link
+                late_links.append(link)
+        token_count = request.prompt_token_count
+        return min(late_links, key=lambda link: _compute_prompt_cost(link, token_count), default=None)
 
 
 def _has_spare_capacity(link: ReplicaLink, placement: Placement, impairment: Impairment) -> bool:
@@ -104,6 +116,8 @@ def _has_spare_capacity(link: ReplicaLink, placement: Placement, impairment: Imp
     if impairment:
         prefill_s = load.estimate_prefill_s(placement.request.prompt_token_count)
         return load.prefill_wait_s <= max(BATCH_S / 2, load.bounds.short_prefill_wait_s - prefill_s)
+    if not load.can_prefill_in_time(placement.request.prompt_token_count):
+        return False
     # Within a standard deviation of the rated streams, a move only takes that replica above them.
     has_spare_streams = load.stream_count < rated_streams - rated_streams**0.5
     return has_spare_streams and load.has_idle_queue() and load.excess_stall_s <= MAX_HOLDER_STALL_S / 2

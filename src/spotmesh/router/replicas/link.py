@@ -44,7 +44,7 @@ from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.http.tls_handshake import clear_tls_error
 from spotmesh.router.replicas.conversation_table import PlacementTable
 from spotmesh.router.replicas.health import LinkHealth
-from spotmesh.router.replicas.load import ReplicaLoad
+from spotmesh.router.replicas.load import NO_NOTICE, ReplicaLoad
 from spotmesh.router.scheduling.playout_buffer import PlayoutBuffer
 from spotmesh.router.scheduling.send_queue import SendQueue
 from spotmesh.router.streams.resumable import ResumableStream
@@ -114,6 +114,8 @@ class ReplicaLink(Link[AgentFrame]):
         """The streams that had output since take_silent_streams()."""
         self._silent_since: dict[int, float] = {}
         """For the streams that its last call returned: the first of the calls in a row that did."""
+        self._output_times: dict[int, float] = {}
+        """Each stream's last output. It costs time on the token path, so it is kept only during a notice."""
 
     @property
     def slot_id(self) -> str:
@@ -218,6 +220,11 @@ class ReplicaLink(Link[AgentFrame]):
             return 0.0
         return time.monotonic() - silent_since
 
+    def has_recent_output(self, stream: Stream, max_age_s: float) -> bool:
+        """Only output since the notice counts. Unlike get_silent_s(), this has no sampling delay."""
+        output_at = self._output_times.get(stream.stream_id)
+        return output_at is not None and time.monotonic() - output_at <= max_age_s
+
     def handle_message(self, message: AgentFrame) -> None:
         # After a pause, the event loop may deliver all stale frames before it runs the next tick.
         self._owner.check_pause()
@@ -259,6 +266,8 @@ class ReplicaLink(Link[AgentFrame]):
     def _accept_outputs(self, frame: AgentFrame) -> None:
         self.health.idle_s = 0.0
         self._active_ids.update(frame.stream_ids)
+        if self.load.remaining_s != NO_NOTICE:
+            self._output_times.update(dict.fromkeys(frame.stream_ids, time.monotonic()))
         self._transcripts.append((frame.stream_ids, frame.transcript))
         outputs = dict(zip(frame.stream_ids, frame.outputs, strict=True))
         if frame.is_urgent:

@@ -199,6 +199,10 @@ class ReplicaLoad:
         """Return the time for token_count uncached tokens, at the rate that the agent has observed."""
         return token_count / self._prefill_tokens_per_s
 
+    def can_prefill_in_time(self, token_count: int) -> bool:
+        """Return whether token_count uncached tokens meet the TTFT target, given a short enough queue."""
+        return self.estimate_prefill_s(token_count) <= self.bounds.max_prefill_wait_s
+
     def set_distance_cost(self, cost_s: float) -> None:
         """cost_s replaces the round trip in `cost`."""
         self.cost += cost_s - self._distance_cost_s
