@@ -7,6 +7,9 @@ from spotmesh.agent.answer.answer import Answer, Ending, TextSegment
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.config.engine import WITHHELD_OUTPUTS
 
+NO_STALL_OPTIONS = {"replica": {"tokens_per_s": 0.01, "first_token_s": 30}, "ttft_target_s": 600}
+"""For start_data_plane(). With these rated figures, no delay of a test counts as an engine's stall."""
+
 
 class ScriptedGeneration:
     """Writes through the product's answer path. Other attributes are the Generation's, such as cut()."""

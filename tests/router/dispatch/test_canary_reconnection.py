@@ -7,7 +7,7 @@ from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router.directory import DirectoryUpdate
 from tests.support.data_plane import wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
-from tests.support.scripted_engine import ScriptedEngine
+from tests.support.scripted_engine import NO_STALL_OPTIONS, ScriptedEngine
 
 ALL_CANARY = TrafficSplit(Canary("2", 1 - 1e-9))
 ALL_STABLE = TrafficSplit(Canary("2", 1e-9))
@@ -29,7 +29,7 @@ async def test_answer_keeps_its_revision(
     tmp_path, first_split, second_split, revision, is_replica_lost_first
 ):
     engines = [ScriptedEngine() for _ in range(4)]
-    async with start_router_pair(tmp_path, engines=engines[:2]) as pair:
+    async with start_router_pair(tmp_path, engines=engines[:2], **NO_STALL_OPTIONS) as pair:
         for engine in engines[2:]:
             handle = await pair.plane.add_replica(engine, revision="2")
             entry = ReplicaEntry(handle.machine.identity.slot_id, "r", handle.proxy.address, revision="2")

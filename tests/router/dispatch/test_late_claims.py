@@ -11,7 +11,7 @@ from spotmesh.router.streams.stream import State
 from tests.router.dispatch.test_reconnection import FIELDS
 from tests.support.data_plane import wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
-from tests.support.scripted_engine import ScriptedEngine
+from tests.support.scripted_engine import NO_STALL_OPTIONS, ScriptedEngine
 
 LATE_VERDICTS = (Verdict.GRANTED, Verdict.IN_PROGRESS, None)
 """Two servers may each grant or refuse a different attempt, so every pair is possible."""
@@ -62,7 +62,7 @@ def send_output_before_the_claim(monkeypatch):
 @pytest.mark.parametrize("client_type", [PlainClient, ManualClient])
 @pytest.mark.parametrize("verdicts", list(itertools.product(LATE_VERDICTS, repeat=2)), ids=str)
 async def test_first_stream_to_finish_completes_and_the_other_fails(tmp_path, client_type, verdicts):
-    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], **NO_STALL_OPTIONS) as pair:
         streams = [
             await BegunStream().start(router, engine, client_type(FIELDS))
             for router in (pair.first, pair.second)
@@ -78,7 +78,7 @@ async def test_first_stream_to_finish_completes_and_the_other_fails(tmp_path, cl
 
 @pytest.mark.parametrize("client_type", [PlainClient, ManualClient])
 async def test_stream_completes_although_an_abandoned_attempt_holds_the_claim(tmp_path, client_type):
-    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], **NO_STALL_OPTIONS) as pair:
         ledger, holder_verdict = pair.first.dispatcher.ledger, asyncio.Future()
         claim = ledger.claim
         stream = await BegunStream().start(pair.first, engine, client_type(FIELDS))
@@ -93,7 +93,7 @@ async def test_stream_completes_although_an_abandoned_attempt_holds_the_claim(tm
 
 @pytest.mark.parametrize("verdict", [Verdict.GRANTED, Verdict.IN_PROGRESS])
 async def test_finished_stream_that_waits_for_a_forwarded_claim_completes_at_its_verdict(tmp_path, verdict):
-    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], ttft_target_s=600) as pair:
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], **NO_STALL_OPTIONS) as pair:
         stream = await BegunStream().start(pair.first, engine, ManualClient(FIELDS))
         (router_stream,) = pair.first.dispatcher.streams
         pair.first.dispatcher.ledger.is_forwarded = lambda _: True
