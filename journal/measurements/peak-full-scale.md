@@ -89,3 +89,10 @@ They ran on slower machines. Long gaps follow a host's steal time, and hardly an
 
 A host that loses a third of its CPU time, under processes that need 55% of it, has nothing left. Three remedies remain, and none is measured:
 hosts that are about 35% busy, which doubles a run's cost; a cheaper flush in the agent and in the generator; and clients that leave a slow router, which this scenario's do not.
+
+## Run 2
+
+The question is the same, for the whole scenario. Since run 1, a frame carries three flushes, which halves the links' packets, and generators no longer share a CPU with the network.
+Routers avoid replicas that stall. [The same changes](agents-full-scale.md#run-4) took coding agents' traffic from 51,652 to 290 bad per million, and most of what remained there came from routers' faults, which this scenario lacks.
+
+The run has 156 workers and two ledger shards. Its replicas have 28 hosts, about 22 on each, which should leave them half idle. That makes 73 hosts and 560 cores.
