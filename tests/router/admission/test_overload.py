@@ -111,3 +111,23 @@ async def test_busy_tls_worker_announces_a_close_and_leaves_it_to_the_client(tmp
             response = await asyncio.wait_for(reader.readuntil(b"\r\n0\r\n\r\n"), 30)
             assert b"Connection: close" in response and b"[DONE]" in response
         writer.close()
+
+
+@pytest.mark.parametrize(
+    ("resume_header", "has_peer_room", "expected_status", "expected_advice"),
+    [
+        ("new.failover", True, 503, "true"),
+        ("new.failover", False, 429, "false"),
+        ("new", True, 503, "false"),
+    ],
+)
+async def test_worker_with_late_refusals_lets_a_transport_fail_over_to_a_router_with_room(
+    tmp_path, resume_header, has_peer_room, expected_status, expected_advice
+):
+    async with start_data_plane(tmp_path) as plane:
+        plane.worker.dispatcher.admission.poller.get_wait_s = lambda _: 5.0
+        plane.worker._api.completions.has_peer_room = has_peer_room
+        request = format_request({"prompt": "p"}, headers=f"Spotmesh-Resume: {resume_header}\r\n")
+        reply = await plane.exchange(request)
+    assert int(reply.split()[1]) == expected_status and b'"router_overloaded"' in reply
+    assert f"x-should-retry: {expected_advice}\r\n".encode() in reply

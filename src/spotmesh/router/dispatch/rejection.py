@@ -7,6 +7,7 @@ from spotmesh.router import errors
 from spotmesh.router.auth.rate_limiter import RATE_LIMIT_CODE
 from spotmesh.router.dispatch.dispatcher import Dispatcher
 from spotmesh.router.dispatch.resume_api import (
+    can_fail_over,
     has_cursor,
     has_receipt,
     is_resumable,
@@ -50,6 +51,8 @@ def reject_request(
         # A TCP proxy reads no /readyz, and can give the retry to another router only on a new connection.
         connection.request_reconnect()
     is_retryable = error is not errors.ROUTER_OVERLOADED or dispatcher.admission.should_allow_retries()
+    # A failover adds nothing to this worker's backlog.
+    is_retryable = is_retryable or (has_peer_room and can_fail_over(request))
     is_shared = error is errors.ROUTER_OVERLOADED and not has_peer_room
     if is_shared and is_resumable(request) and not (has_cursor(request) or has_receipt(request)):
         error = errors.ALL_ROUTERS_OVERLOADED
