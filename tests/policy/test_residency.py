@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from spotmesh.config.policy import PolicyConfig
-from spotmesh.policy.base import Snapshot
+from spotmesh.policy.base import Demand, Replica, Snapshot
+from spotmesh.protocol.slots import Offering
 from spotmesh.sim.offline.simulator import create_scenario_policy
 from tests.support.policy import (
     POLICY_NAMES,
@@ -81,3 +82,16 @@ def test_limit_without_traffic_keeps_two_replicas_inside():
         )
 
     assert [count_west(run_policy(scenario, "on-demand", alter)[1]) for alter in (None, add_limit)] == [0, 2]
+
+
+@pytest.mark.xfail(reason="keys-5", raises=AssertionError, strict=True)
+def test_overloaded_fleet_at_max_replicas_frees_a_slot_for_a_geography_without_replicas():
+    regions = {name: region for name, region in build_regions().items() if region.cloud != "azure"}
+    scenario = build_scenario(10, regions=regions, floor=2, min_regions=2, max_replicas=5)
+    policy = create_scenario_policy(scenario, PolicyConfig())
+    demand = Demand(4000, 0, {"east": 0.7, "west": 0.3}, resident_shares={"west": 0.3})
+    replicas = [
+        Replica(str(index), Offering(region, "a", "spot"), "ready", -1000)
+        for index, region in enumerate(2 * ["aws-east"] + 3 * ["gcp-east"])
+    ]
+    assert any(policy.plan(Snapshot(now, replicas, demand, [], set(), 0)).retirements for now in range(300))
