@@ -151,6 +151,9 @@ With overflow, five seeds give 0.3681/46 to 53 on *ample*, and 0.3623/33 to 40 o
 | pools | 30 | 0.344/108 to 116 | 0.266/41 to 53 |
 | pools, overflow | 0 | 0.324/0 to 1 | 0.248/7 to 11 |
 
+**Release 0.4.0,** at 1bc333f4 and over five seeds: *ample* 0.4185/66 to 73, *tight* 0.4116/92 to 95, and *pools* 0.2674/30 to 40. With overflow they are 0.3680/45 to 49, 0.3624/34 to 39, and 0.2476/3 to 9.
+The 11 validation weeks of *pools* average 0.2600/89. The 600 storms have 0.3726/4,832, against 0.373/4,808 in 0.3.0. Both ramps leave nothing unserved with a schedule.
+
 **Small mixed fleets.** Counting cancelled loads too, 23 of 360 worlds retire more than three machines in their last third. Of the 15 examined, one repeats a cycle in every load time, and that is [fixed](scale-in.md).
 The others shrink as the hazard falls, move once, or follow a target that changes by one replica. Loads in that third cost 0.03% of the capacity on average, and at most 0.7% after the fix.
 
