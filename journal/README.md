@@ -31,6 +31,7 @@ Earlier are [the first full-scale runs](measurements/full-scale.md), and [the pe
 ## Bugs
 
 A file's name starts with the bug's ID, such as `known-5`. An ID names the batch in which the bug was found, not its component.
+The misses of the full-scale runs [3](bugs/routing/full-scale-run-3.md) and [4](bugs/routing/full-scale-run-4.md) have one analysis each.
 
 | Directory | Component |
 | --- | --- |
