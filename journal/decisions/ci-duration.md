@@ -59,3 +59,11 @@ My first version skipped such a run, as the audit's test does. A reviewer reject
 
 At 84e7ed3 it passed in 1,056 s, with 1,579 s of steal time. On another machine, [one test of that commit failed](../bugs/router/haproxy-idle-close.md).
 At 4444e10 it passed in 1,050 s, beside other work: installation, lint and `make test` 328, external tests 159, untimed scenarios 185 and timed ones 377.
+
+| Commit | Conditions | Installation, lint and `make test` | External | Untimed | Timed | In all, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2b63c28 | | | | | | 1,163 |
+| a4a66d7 | Other work beside its first 8 minutes | 441 | 178 | 204 | 388 | 1,212 |
+| 3afe9dd | Other work beside its first 10 minutes, on Intel cores | 328 | 161 | 170 | 369 | 1,029 |
+
+All three passed.

@@ -188,6 +188,47 @@ The question is whether the target holds with 156 workers, on hosts of which som
 The main causes of run 3 have been addressed. The ledger has two shards, and a slow writer hands over to a standby. Routers avoid replicas that stall repeatedly. The first fleet still follows price and risk. Replicas have 37 hosts instead of 25, about 17 on each.
 That is the density at which run 3's hosts were about 60% busy; at 25 they were 75 to 84% busy. The routers are unchanged. So the cluster has 82 hosts and 632 cores.
 
+### Result
+
+Commit 79a0737, seed 3104, on the machines of `examples/hosts/twelve-regions.yaml`, none selected. It cost 290 core-hours.
+Steal time was 2% on the median host and 22% on the worst, against 8% and 32% in run 3. So quieter hosts, more hosts and the fixes share the gain, and this run cannot separate them.
+
+**It is valid, and missed: 290 bad per million of 20.6 million, at a relative cost of 0.418.** With the 725 late regenerated calls it is 326. Of those, 498 were unavoidable, so they are within their limit of 1.5 times.
+No ID completed twice and no text was wrong. 85.8% of the prompt tokens were cached, and work amplification was 1.002.
+Both timing promises broke: 51 refusals were late, 363 admitted requests waited past the target, and 2.5% of the streams had a long gap.
+82 duplicates began and then got an error because their ID had completed. No other stream failed. 14 requests had no complete response after their retries.
+
+| Event | Bad requests, without regenerated calls | Per million |
+| --- | --- | --- |
+| Two routers killed | 2,200 | 107 |
+| Two routers throttled | 2,150 | 105 |
+| A loss without notice | 240 | 12 |
+| All else, including three waves with notice and the controller's death | 1,380 | 67 |
+
+[The diagnosis](../bugs/routing/full-scale-run-4.md) has the causes. The ledger made no end late, and one writer handed over to a standby.
+
+| Phase, in seconds | Limit | Typical | Slowest 1% by first token |
+| --- | --- | --- | --- |
+| In the generator | 0 | 0.002 | 0.016 |
+| Client to agent | 0.002 | 0.016 | 0.053 |
+| Agent's queue | 0 | 0.001 | 0.42 |
+| Engine's queue | 0 | 0.006 | 0.13 |
+| Prefill | 0.202 | 0.203 | 0.34 |
+| First token to client | 0.002 | 0.018 | 0.044 |
+| Generation beyond the rated speed | 0 | 0.020 | 0.027 |
+| End marker to client | 0.07 | 0.296 | 0.30 |
+| **Time to first token** | **0.21** | **0.30** | **over 0.86** |
+
+| Pause of a stream, in seconds | Count | Half | 90% | Last |
+| --- | --- | --- | --- | --- |
+| Handed over | 5,483 | 0.57 | 1.0 | 4.4 |
+| Its replica was killed | 2,615 | 0.82 | 2.7 | 9.1 |
+| It reconnected | 11,986 | 2.0 | 2.9 | 4.6 |
+
+Workers took 98 cores, replicas 138 and generators 53, as in run 3. But replicas waited for a CPU 8% of the time instead of 37%. The busiest ledger took 0.42 of a core, and the busiest controller 0.28.
+
+**Wrong guess:** I expected routers' faults to be as cheap as at a tenth, where they cost 2 requests. There a router has 2,200 streams instead of 5,000, its clients' generators have other cores to use, and a worker takes a third of a core instead of 0.63.
+
 ## Runs at a tenth
 
 On one machine of 32 cores, with 18 workers.
@@ -199,3 +240,5 @@ On one machine of 32 cores, with 18 workers.
 | 488ae41 | Beside other work, at a higher priority. The real ramp, then a wave, a router's death, a loss without notice and two throttled routers within 120 s. Answers of at most 1,200 tokens. | Valid. No bad request in the ramp. Then 324 of 296,152, or 1,094 per million, at 0.429: 178 from the loss without notice, 88 from the router's death and 54 from the throttling. Ten refusals were late. |
 | ffa3780 | `agents-mixed.yaml`, while the hypervisor took 41 to 45% of the machine's CPU time | **Invalid,** and stopped at 600 s. No core was idle from 210 s, and 85% of the requests were bad from 360 s. Routers refused for their own load. |
 | a4a66d7 | The whole scenario, seed 3201, at a higher priority than other work. No steal time; the machine was 83% busy. | **Valid, every promise held. 21 bad per million at 0.421,** or 80 with the 121 late regenerated calls, of which 84 were unavoidable. 141 of the 165 came from the loss without notice. The routers' deaths and throttling cost 2. Six duplicates began and then failed. 86% of prompt tokens were cached. |
+| 6aacf3d | `agents-mixed.yaml`, seed 3401, under the same conditions. The machine was 88% busy. | **Valid, every promise held. 92.5 bad per million at 0.384.** But 45 regenerated calls were late where 24 were unavoidable, which exceeds their limit. [Two bugs](../bugs/routing/mixed-fleet-run.md) were fixed afterwards. Two duplicates began and then failed. |
+| 6907c31 | `agents-mixed.yaml` with those fixes, seed 3402. The machine was 76% busy. | **Valid, every promise held. 87.5 bad per million at 0.388.** 86 regenerated calls were late where 57 were unavoidable: 1.51 times, against a limit of 1.5. Late first tokens fell from 174 to 104, but late ends rose from 16 to 76: killed replicas' streams waited 8.5 s for another at the 99th percentile. The seeds differ, so neither change is isolated. Three duplicates began and then failed. |
