@@ -60,6 +60,21 @@ The sum fell from 7.4% to 5.3% ± 1.7%. The thread that writes records adds abou
 Only the supervisor's gain is resolved, and the two changes were not measured apart. The longer interval needs longer slices, which widened the intervals. The denominator leaves out the supervisor's other threads.
 Keys with under 100 requests a minute always use the short interval, so a router with many of them pays the first version's cost for messages.
 
+### A second round
+
+Timers in the worker gave 7 µs each for admitting and reserving, and 4 µs for settling. A record took 7 µs at the median, but 17 on average. The likely cause was the first write to each page of the ring, a page fault in a virtual machine.
+The writer now maps the whole ring at its start, and a token bucket is read without a tuple or a call of `min()`. The faults ended anyway once the ring had wrapped, after about 90 s, so a long-running router gains less than this benchmark shows.
+
+A single run cannot decide the target, so four ran at a time, on 32 shared AMD EPYC vCPUs. The intervals are 95%, from the spread between runs.
+
+| Version | Runs | Worker | Supervisor's event loop | Sum, with the writing thread's 0.4% |
+|---|---|---|---|---|
+| Before | 12 | 4.3% ± 0.9% | 0.4% | 5.1% ± 0.9% |
+| After both changes | 36 | 3.6% ± 0.4% | 0.4% | **4.4% ± 0.4%** |
+
+**The target is met,** for one key at 3,125 streams. The gain itself is within the intervals, and the two changes were not measured apart. Single runs of the new version gave 1.0 to 6.3% for the worker.
+The thread's share is still that of the earlier timer. Slices without accounting still count a request's start and attach its callback, so the figure leaves those out.
+
 ## Details that were wrong at first
 
 - Workers were to take the lower of their own and the reported level. A refund, such as for a rejected prompt of a million tokens, would then never have reached other workers. Token levels are now replaced.

@@ -117,6 +117,9 @@ would double a measured gap. The engine's own code is about a sixth of the profi
 
 Two changes stayed, for fidelity. An overdue step keeps its timer, so it runs before the flush that follows it. And batches follow a stream's current flush interval, and stop while the agent needs single tokens.
 
+A fourth profile, at 48 links with the playout, had 15,025 samples at 2.6 ms per request. The engine's steps with the answer path took 40%, flushes 28%, and starting requests 15%.
+The largest single functions were the write of a frame (13%), the decoder's loop (10%) and the playout's assignment (8%). All three had been rewritten before, so nothing was changed.
+
 ## A stall that fed itself
 
 In a run on an overloaded machine, a generator stalled for over 1.75 s. Its timeout scan then ran before its reads, and took every stream for silent. All its resuming

@@ -100,3 +100,23 @@ An earlier set of six runs was void: I had given it 24 replicas, which held only
 **Static clients remain a miss.** One router with 440 requests/s per worker and 0.3 of a core had 16,096 to 20,707 bad requests in those runs, of about 21,000 during the throttle, with either version.
 Such a worker needs about 0.35 of a core at the longest interval. Once it refuses, each request comes three times, and the refusals take the CPU time that could have served most of them.
 Only `x-should-retry: false` on every such refusal would end that. It was not built, since a client would then get an error where it now gets a late answer.
+
+## The whole scenario
+
+`slow-routers.yaml` (seed 23, 560 s) ran once per kind of client at 4264ecdb, at a tenth of the fleet, on 32 shared AMD EPYC vCPUs. Both runs were valid, with at most 0.1% of steal time.
+Each had four unpinned routers of two workers. Static clients had one router per geography. For weighted clients, 60% of the traffic came from the eastern US and 40% from the western, with two routers in each.
+So workers had 1,500 to 3,500 streams in the first layout, and 2,000 or 3,000 in the second, and not all the scenario's 3,100.
+
+| | Weighted | Static |
+| --- | --- | --- |
+| Bad before 380 s, of 934,270 (the target is 93) | 3 | 0 |
+| Late ends, of streams that were open when the busiest router fell to 0.12 of a core | 575 | 1,754 |
+| Refused | 796 | 15,152 |
+| Late first tokens after 380 s | 341 | 99 |
+| Timeouts | 0 | **19,539** |
+| Interrupted, when a worker stopped | 2,165 | 2,713 |
+| Long gaps without a fault | 0.22% | 0.05% |
+| Promises | All held | **`fast_refusal` broke:** 596 late refusals and 39 long waits |
+
+**The weighted run met the target. The static one met its first part only:** the starved router must refuse, and not time out. The seed also spared it, since 0.3 of a core fell on its lightest router.
+An earlier static run, of 8d38adc on another machine, had no timeout at 0.12. Whether the code or the machine makes the difference was not traced, and neither were the late refusals.

@@ -47,7 +47,7 @@ between the file and the ring. The cost: a client that presents one cursor for s
 | **Alternating on reserved cores, 3,125 streams, ring in memory, no steal time** | 1,127, 1,054, 1,109 | 1,198, 1,157, 1,142 | +6.3%, +9.8%, +3.0% |
 
 The target was 5%. The alternating runs miss it, with a mean of 6.3%, although runs without records differ by 7% among themselves. Runs at the same time cancel that noise,
-but a cost that falls on the whole core, such as a disk's interrupts, would hit both. The gap between the two methods is not explained. The first touch of each page of the ring is one untested suspect.
+but a cost that falls on the whole core, such as a disk's interrupts, would hit both. The gap between the two methods is not explained. The first touch of each page of the ring is one suspect. [A later measurement](rate-limits.md#a-second-round), with the ring mapped in advance, meets the target.
 
 Timers inside the processes gave 8 to 10 µs per record in the worker (median), and about 1 ms per collection, which is 5 µs per request at 390 requests/s.
 With answers of one token, which saturated the worker, the first run served each answer for 438, 426 and 419 µs without records, and 470, 515 and 463 µs with them.

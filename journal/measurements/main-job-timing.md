@@ -1,8 +1,8 @@
 # Timing the main job across releases
 
 The question is whether a release got slower or more expensive at the job that it already did: plain text streams
-through reclaim waves. [Commit ffa3780](#after-030) serves it without a bad request, and usually with shorter gaps. **It costs more CPU time:
-a worker at peak load takes 1.35 times as much as in 0.3.0, and replica processes about 1.5 times as much as in 0.3.0 or the baseline 3694d5a.** The sections are in the order of measurement.
+through reclaim waves. [Commit ffa3780](#after-030) served it without a bad request. **[The latest commits](#before-040) cost more CPU time:
+a worker at peak load takes 1.42 times as much as in 0.3.0, and replica processes about 1.5 times as much as in 0.3.0 or the baseline 3694d5a.** The sections are in the order of measurement.
 
 ## Method
 
@@ -215,3 +215,38 @@ The two commits ran at the same time, three times, on ten cores each, and change
 | All cores | 2.14, 1.94, 1.88 | 2.57, 2.25, 2.33 | 1.20 |
 
 The baseline's three runs of this case failed at the start, because it lacks `harness.pin_cpus`. The main job was not timed against 03726a1.
+
+## Before 0.4.0
+
+### One worker at peak load, against 0.3.0
+
+The commits ran alternately, on 32 shared AMD EPYC vCPUs. Both settings ran at once on eight cores each, beside a router benchmark on the other 16. Every run was valid and had no bad request.
+**The first run of 03726a1 broke `smooth_streams`** in both settings, with long gaps in a quarter of its streams, while the vCPUs waited 119 s for their host. The others held every promise.
+
+| Flush interval | | 03726a1 | 4264ecdb | Ratio of medians |
+| --- | --- | --- | --- | --- |
+| Adaptive | Router µs per request | 1,885, 1,739, 1,718 | 2,404, 2,491, 2,466 | 1.42 |
+| | Replica cores | 0.701, 0.628, 0.607 | 0.929, 0.927, 0.934 | 1.48 |
+| | All cores | 2.17, 2.03, 1.99 | 2.50, 2.56, 2.58 | 1.26 |
+| | TTFT p99, ms | 341, 260, 262 | 277, 278, 279 | 1.06 |
+| | Longest gap p99, ms | 396, 160, 139 | 151, 171, 173 | 1.07 |
+| 100 ms | Router µs per request | 1,834, 1,661, 1,614 | 2,000, 2,036, 2,030 | 1.22 |
+| | Replica cores | 0.718, 0.624, 0.618 | 0.828, 0.826, 0.838 | 1.33 |
+| | All cores | 2.28, 2.04, 2.00 | 2.23, 2.24, 2.28 | 1.10 |
+| | Longest gap p99, ms | 413, 141, 149 | 171, 178, 172 | 1.16 |
+
+**We had put the increase down to the shorter flush interval. That explains half of it in the router, and a third in the replica.** The rest was not traced to single changes. At this load the gaps are no shorter than 0.3.0's.
+
+### The main job, against the baseline
+
+**Five of the six runs were invalid,** including all of b0bec7f9, because the host withheld about a third of the CPU time. They were not repeated, so [ffa3780](#after-030) has the last valid comparison.
+
+| | 3694d5a | b0bec7f9 |
+| --- | --- | --- |
+| The vCPUs' wait for their host, s | 1,221, 16, 1,614 | 1,075, 1,354, 1,301 |
+| Bad requests of 73,463 | 2,633, 0, 10,145 | 78, 14,644, 86 |
+| Streams with a long gap | 76%, under 1%, 82% | 95%, 83%, 88% |
+| Late refusals | 69, 0, 2,233 | 38, 20,742, 31 |
+| Router cores | 3.88, 5.86, 3.64 | 3.92, 3.41, 4.47 |
+| Replica cores | 7.52, 7.66, 7.32 | 10.83, 9.88, 11.05 |
+| Relative cost | 0.430 | 0.453, 0.444, 0.443 |
