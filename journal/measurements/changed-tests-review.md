@@ -195,3 +195,57 @@ Reading found two timing assumptions:
 | --- | --- | --- |
 | `test_claims_of_a_stopped_standby_end` | The timeout was 0.3 s. A claim needs two messages within it, and a probe comes every 0.5 s, so the claim also ended if the standby ran. | It uses the real 3 s. |
 | HAProxy's idle connection | A router passed its health check at the instant of the second request. | Any reply on the same connection shows that it stayed open. The test then waits for a 200. |
+
+## Fourth review
+
+A model reviewer that wrote none of the changes read the altered lines of the existing tests from 2fe8497a to 87658441, and the router's, ledger's and
+transports' changes from a4a66d73 on. It did not read the changes to the placement policy. No checker and no short scenario changed, and no test needed restoring.
+
+| Change | Verdict |
+| --- | --- |
+| The test of an end that is too large for a receipt is deleted | So is that fallback. `test_receipt_parts.py` has both of its sizes, and requires a receipt for each. |
+| The reconnect model | Stricter. A client that holds a part counts as complete, and its existing bounds are unchanged. |
+| `test_live_changes.py` has a canary between its faults | It keeps every assertion and fault. The killed processes stay down for longer. |
+| `worker-kill.yaml` | Only its comment changed. It now asks for one surviving worker instead of two, which is harder. |
+| `test_known_issues.py` | Stricter. Every entry with an ID needs a test. |
+
+The other edits add cases, or follow an interface.
+
+### The product
+
+**One bug: a finished stream never got its receipt.** It had its head, and waited for a forwarded claim. A late `IN_PROGRESS` cleared the wait without
+ending it, so the timeout did nothing either, and the client got only heartbeats. That needed a TTFT target above 3 s, or a shard that began to forward
+within the target. The bug was never released. Both verdicts now take one path (dffafa39), and `test_late_claims.py` fails without that.
+
+Reading found no way to complete an ID twice, truncate an answer, leak a prompt or secret, or break an upgrade:
+
+| Change | Why it is safe |
+| --- | --- |
+| Late claim verdicts | Only a commit's grant leads to a marker, as before. |
+| Several receipts | Each part needs the grant. A transport releases the parts only with the last reply. |
+| The writer's handover | It only decides who tries the compare. Its keys sort after the head. A standby of 0.3.0 makes no offer, and a worker of 0.3.0 follows the latest head. |
+| Parsed fields in the cursor | The cursor is encrypted, and bound to the body and the API key. 0.3.0 has no cursors. |
+| A rejection after the head, and moves off slow replicas | The stall timeout and the limit of two moves still bound them. |
+| Secrets for workers | They pass through pipes and a socket pair, and never through arguments, the environment or a disk. |
+
+One suspicion was not tested. The secrets are now among a worker's start arguments, and a write of over 64 KiB waits for the worker to read it.
+With a CA file of that size, a worker that dies during its imports would probably block its supervisor.
+
+### Failures by chance
+
+Stalls of the whole process found nothing. A pause of 2.5 s after each `wait_until()`, during which the servers keep running, found two timing assumptions.
+In both, the scripted engine's silence between two steps counted as a stall. `expect_silence()` does not prevent that directly after a token, since the next sample resets it.
+
+| Test | Effect | Fix |
+| --- | --- | --- |
+| `test_canary_reconnection.py` | The router moved the stream, so the engines had four requests instead of two. | Rated figures at which no pause is a stall. The assertions are unchanged. |
+| `test_late_claims.py` | The second stream never began on the only replica. | The same. |
+
+No test failed in these runs, at a host load of 10 to 80:
+
+| Tests | Runs |
+| --- | --- |
+| 87 new or changed cases, most with sockets or processes, on one core, with stalls of 20 ms to 2 s | 10 |
+| 80 cases in virtual time, each run with another hash seed | 10 |
+
+The LiteLLM test did not run, since it is skipped without that program.

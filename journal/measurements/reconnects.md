@@ -45,7 +45,7 @@ Some rows overlap, and both totals include the profiler.
 **A wrong guess:** that the gain would be only the 12% of the two removed steps. New requests, tokens and commits keep arriving during the takeover, so a shorter one also has less of that work.
 The crowded cores exaggerate this effect.
 
-- **Batches.** A replica gets all Attach messages of an iteration in one write. Deferred reconnects get a whole time slice while no socket waits, instead of eight per iteration.
+- **Batches.** A replica gets all Attach messages of an iteration in one write. In these runs, deferred reconnects also got a whole time slice while no socket waited, instead of eight per iteration. That part was reverted afterwards (3afe9dde), since requests that had waited through a pause went before new ones.
 - **No second parse.** The cursor has the fields that the first router parsed, since it authenticates the body. A body that the parser repaired, or one with a long `user`, is parsed again.
 
 The versions then alternated on 10 reserved cores without steal time. Every run was valid, with about 1,610 reconnects, no bad request among 7,221, and an amplification of 1.000.
