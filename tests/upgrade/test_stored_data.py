@@ -1,6 +1,6 @@
 """Opens the disks that a released version left when its stores were killed. See create_fixtures.py.
 
-The fixtures 0.1.0, 0.2.0 and 0.3.0 are from the commits 8852ef3, ce442ee and 03726a1.
+The fixtures 0.1.0, 0.2.0, 0.3.0 and 0.4.0 are from the commits 8852ef3, ce442ee, 03726a1 and 705a0abe.
 """
 
 import collections
