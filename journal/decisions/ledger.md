@@ -206,6 +206,28 @@ then stop trimming for a day. The cost of the choice: if most routers are over 6
 At 65 ms a new server loaded 3 million IDs in 9 to 11 s. `benchmarks.ledger_index` with 90 million IDs took 1.05 to 1.21 µs
 per lookup, 0.22 to 0.27 µs per insert, and 21 to 28 ms for the longest batch.
 
+## Measurements of 0.4.0
+
+`benchmarks.ledger` ran with 64 clients, three servers and three etcd 3.5.16 members, on 12 shared cores. The load averages are those of all 32.
+
+| `--ids-per-s 110000 --processes 4` | Load | Commit p50 / p99, s | Cores: first active server; busiest other | A restart with 3.1 million IDs, s |
+| --- | --- | --- | --- | --- |
+| First run | 33 to 81 | No result | | |
+| Second | About 20 | 0.12 / 0.81 | 0.86; 0.14 | 3.2 |
+| Third | About 20 | 0.12 / 1.00 | 0.66; 0.38 | 2.6 |
+
+The first run ended with a `KeyError`, because the status of the server that had been active had no `id_count`. That, and the third run's cores, suggest a handover to a standby. It was not verified.
+
+| `--ids-per-s 25000 --round-trips-ms 230 65 65 --faults`: longest commit, s | Beginning at a load of 81 | Ending at 22 |
+| --- | --- | --- |
+| No fault | 4.3 | 0.7 |
+| Server killed; paused | 12.2; 4.4 | 1.3; 1.8 |
+| Server cut from everything; the routers; the store | 3.3; 2.8; 3.1 | 1.9; 1.9; 2.3 |
+| etcd's leader killed; paused | 1.9; 2.4 | 1.7; 2.2 |
+| A restart with 3.5 million IDs | 10.2 | 9.1 |
+
+Every first claim and commit was granted, and no duplicate was. In the first of these runs, 23 claims and 30 commits of duplicates got `UNCONFIRMED` instead of `COMPLETED`, of about 35,000 each.
+
 ## Negative control
 
 In the seeded interleavings, removing the compare gives double grants. For a cluster, the variant in

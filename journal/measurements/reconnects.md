@@ -55,9 +55,10 @@ The versions then alternated on 10 reserved cores without steal time. Every run 
 | Before | 0.72, 0.67, 0.58 s | 0.94, 0.98, 0.75 s |
 | Batches alone | 0.65 s | 0.77 s |
 | Both | 0.55, 0.47, 0.67 s | 0.65, 0.54, 0.79 s |
+| Release 0.4.0, which lacks the time slice. These runs came an hour later, without alternation. | 0.57, 0.49, 0.50 s | 0.70, 0.62, 0.66 s |
 
 The mean p99 fell by a quarter, but the ranges overlap, and one run does not separate the two changes. The earlier code also stayed just under 1 s here, so the 1.19 s above was partly its steal time.
-The median client sent its reconnect 0.15 s after the kill.
+The time slice made no measurable difference. The median client sent its reconnect 0.15 s after the kill.
 
 A body that arrives in several reads is still scanned for the JSON limits, although a reconnect no longer needs that. It matters only for long prompts, and was not measured.
 
