@@ -124,7 +124,8 @@ async def measure_resources(cluster, duration_s):
         "standby_cores": max(cores[name] for name in cluster.names if name != active),
         "etcd_member_cores": max(cores[name] for name in cluster.etcd.names),
         "active_rss_mb": processes[active].memory_info().rss / 1e6,
-        "resident_ids": (await cluster.get_status(active))["id_count"],
+        # NaN if the server is too busy to answer within the status call's timeout.
+        "resident_ids": (await cluster.get_status(active)).get("id_count", float("nan")),
     }
 
 

@@ -216,7 +216,7 @@ per lookup, 0.22 to 0.27 µs per insert, and 21 to 28 ms for the longest batch.
 | Second | About 20 | 0.12 / 0.81 | 0.86; 0.14 | 3.2 |
 | Third | About 20 | 0.12 / 1.00 | 0.66; 0.38 | 2.6 |
 
-The first run ended with a `KeyError`, because the status of the server that had been active had no `id_count`. That, and the third run's cores, suggest a handover to a standby. It was not verified.
+The first run ended with a `KeyError`, because the status of the server that had been active had no `id_count`. That means that the status call failed, probably by its timeout of 1 s. The third run's cores suggest a handover to a standby, which was not verified.
 
 | `--ids-per-s 25000 --round-trips-ms 230 65 65 --faults`: longest commit, s | Beginning at a load of 81 | Ending at 22 |
 | --- | --- | --- |

@@ -161,3 +161,5 @@ its gap there. `experiments/placement/spothedge_variants.py` prints these figure
 | 0.999 | 0.381, 1,021 | 0.371, 1,491 |
 | 0.9999 | 0.419, 63 | 0.412, 87 |
 | 0.99999 | 0.464, 0.1 | 0.457, 5.5 |
+
+The plots of cost against unserved demand for [ample](frontier-ample.png) and [tight](frontier-tight.png) were drawn with release 0.3.0.

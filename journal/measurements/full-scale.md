@@ -81,7 +81,7 @@ wake-up, and links per replica fell from up to 12 to up to 5.
 
 With emulated delays and no pinning, on three to seven machines, only 1 of 3 stream-fault runs and 1 of 2 overload runs
 held the timing promises, and a fleet of 2,332 had 4.5% long gaps. With pinning and real delays on 11 machines, long gaps
-fell under 0.4%, so those were mostly a lack of CPU. These runs are not in [the results](../../docs/scaling.md#fault-runs):
+fell under 0.4%, so those were mostly a lack of CPU. These runs are not in [the results](#fault-runs-before-030):
 
 | Run | Result |
 | --- | --- |
@@ -180,3 +180,23 @@ At `--stream-scale 0.05`, a full fleet needed six machines, two of them for rout
 - Thirteen machines held every promise through power loss on all control machines, a partition, and clock steps of -45 and +120 s.
 - One ledger shard committed 110,000 IDs/s at 0.9 of a core.
 - `git show 8852ef3:docs/scaling.md` has that release's peak and fault runs.
+
+## Fault runs before 0.3.0
+
+The manual published these figures until 0.4.0. Each run had the full fleet, `--stream-scale 0.05` and emulated network delays.
+[examples/short](../../examples/short) has short versions of the scenarios, which the tests run.
+
+Every promise held, with one exception: after a router was paused, three refusals took 1.05 s.
+
+| Scenario | Result |
+| --- | --- |
+| Tools, reasoning and stop strings (three seeds) | No stream failed. 3 to 10 requests per million were bad. Another 128 to 144 were late because their tool call was generated again. |
+| The same: the pause in a stream, at the 99th percentile | 1.0 to 1.2 s when its replica was killed, and 1.8 to 3.1 s when its replica hung |
+| Overload | Good requests used 98.0% of the rated streams. |
+| Controller faults | No request was bad. The relative cost was 0.398. |
+| Stream faults | No request was bad while only replicas failed. Streams on a hung replica paused for 4.7 s at the 99th percentile, where the target is 2.5 s. |
+| No cloud sells machines | The status was `degraded`, and the fleet recovered by itself. |
+| One cloud's engines hang, and another cloud is reclaimed | No request was bad. After the replacements, at least 82 replicas could generate. |
+
+The first scenario ran on three to six machines, and the others on one with 32 cores. To repeat one, add `--set harness.router_niceness=-15`, and keep the machine otherwise idle.
+Beside other work, the same scenarios [broke both timing promises](independent-check.md).

@@ -90,7 +90,7 @@ The about 50 streams of the killed replica are exempt from gaps. **This says not
 | 2 | A conversation's revision also depends on the bytes of its `tools`, which the guide did not say. | Documented in b412c736 |
 | 3 | The proxy's 503 `no_routers` lacked `retry-after-ms`. | Fixed in b15eb989, and not seen since |
 | 4 | At `max_replicas`, the slots of a geography's lost replicas can go elsewhere, and are not taken back. In a fleet of 5, Europe stayed at one replica for the whole 150 s of the wait, in 3 of 3 runs. In three runs of the keys case it had none for 19 to 31 s, until a reclaim freed a slot. | **Open**, as the known issue `keys-5` |
-| 5 | A router logs a `ClientConnectionResetError` with a traceback if a peer has left before its handshake for the exchange of rate limits. No effect on clients was seen. | **Open** |
+| 5 | A router logs a `ClientConnectionResetError` with a traceback if a peer has left before its handshake for the exchange of rate limits. No effect on clients was seen. | **Open**, as `limits-1` |
 | 6 | One stream with tools ended with `replica_failed`, although it had a transport and other replicas were ready. Its replica paused between the last text and the tool call. The probes cannot prove the mock's parser safe, so the continuation was rejected, and the sampled replay differed. A retry completed. | [Documented](../../docs/reference/engines.md#parsers). The checker has no exception for it. |
 
 One observation breaks no promise. While one router refused connections, a transport whose ID was also in use by a duplicate sometimes raised a connection error, although other routers were up.

@@ -96,3 +96,34 @@ The question is the same, for the whole scenario. Since run 1, a frame carries t
 Routers avoid replicas that stall. [The same changes](agents-full-scale.md#run-4) took coding agents' traffic from 51,652 to 290 bad per million, and most of what remained there came from routers' faults, which this scenario lacks.
 
 The run has 156 workers and two ledger shards. Its replicas have 28 hosts, about 22 on each, which should leave them half idle. That makes 73 hosts and 560 cores.
+
+### Result
+
+Commit b0bec7f, seed 1102, none of the machines selected. It cost 285 core-hours. Steal time was 4% on the median host and 33% on the worst, against 11% and 45% in run 1.
+
+**It is valid, and had 0.84 bad requests per million at a relative cost of 0.394:** 31 of 36.8 million, all late first tokens. The target is 10 at 0.40.
+Nothing was refused, every request completed, and none of the 163 reclaims made a request bad. 22 of the 31 came from one stall of one router's host.
+
+**But the target also needs every promise, and both timing promises broke.** 1.7% of the streams had a gap over 250 ms, where 1% may. Four admitted requests got their first token after 1.75 to 1.83 s.
+The other promises held. 43 duplicates began and then got an error because their ID had completed. No second run was made, since the cause of the gaps is not fixed.
+
+| Host | Steal time: mean, and peak over 5 s | Long gaps that its processes caused |
+| --- | --- | --- |
+| Replicas, europe-2 | 22%, 65% | 198,000 |
+| Replicas, asia-6 | 16%, 62% | 144,000 |
+| Router, us-west-10 | 7%, 61% | 63,000 |
+| Router, europe-5 | 33%, 57% | 54,000 |
+| The other 69 | | 185,000 |
+
+Without the first two hosts, 0.8% of the streams would have had a long gap. Their 22 simulated replicas each shared eight cores, as real ones would not. That explains the gaps, and excuses none.
+
+**Wrong guess:** I sized the replicas' hosts to be half idle, and they were. But a half idle host that loses 60% of its CPU time for seconds has nothing left. Run 1 had suggested 35% busy, and I took fewer hosts to save cost.
+
+| Pause of a stream, in seconds | Count | Half | 99% | Last |
+| --- | --- | --- | --- | --- |
+| Handed over | 813 | 0.24 | 0.56 | 1.0 |
+| Its replica was killed | 3,902 | 0.36 | 0.62 | 0.79 |
+| Its replica hung | 1,105 | 1.3 | 1.6 | 1.7 |
+
+The first token took 0.245 s at the median and 0.46 s at p99, where the limit is 0.21. Work amplification was 1.0002.
+Workers took 71 cores, replicas 98 and generators 37. The busiest ledger took 0.55 of a core, and the busiest controller 0.23 and 172 MB.
