@@ -113,3 +113,21 @@ The guide for three clouds, the rate limit's command and the deployment's certif
 The reader read the README and all 45 pages of `docs/`. It did not read `CONTRIBUTING.md`, `CHANGELOG.md`, the journal or the files in `deploy/`, and it did not look at the images.
 
 It ran no command for a real cloud, Kubernetes, systemd, a load balancer, LiteLLM or a recovery. It did not run `make test`, the audit, `spotmesh profile` or the benchmarks.
+
+## A second reader, at commit 2227514b
+
+Another model reader, which had not seen the source, followed `tutorial.md` and `how-to/three-clouds.md`, each in a fresh clone and virtual environment.
+It also read the README, the glossary and the three clouds' guides, and searched the other pages for single terms. Its findings cover only the two pages that it followed.
+
+| Task | Result, one run each |
+| --- | --- |
+| Tutorial | No command failed. The installation took 45 s, and the first answer came about 15 s after the processes started. The answers after the reclaim and after the router's `SIGKILL` were identical to the uninterrupted one. |
+| Three clouds | The printed file passed `spotmesh validate`, with the printed figures. So did the reader's own variant, with four regions in three clouds, three geographies and two routers. |
+| Fewer clouds | Deleting the Google region passed. **Deleting the AWS region failed**, because `router-1` names it. The error message named the key and the valid values. The guide now says so. |
+
+The reader found 13 unclear or incomplete passages, including that failure. It rewrote 12: 3 in the tutorial and 9 in the guide.
+
+One remains: the guide does not say which price `On-demand without spares` uses. In three configurations it equalled the unweighted mean of the regions' `on_demand_price`.
+So the example prints 17.00 per hour and a saving of 56%. Ten on-demand replicas in its cheapest region cost 9.00, against which the saving is 18%.
+
+Not checked: the tutorial's step 3 (the reader put the paths of a cached engine and model in `engine.command`, as that step allows), the dashboard's rendering (`curl` got status 200), and `--cloud`.
