@@ -75,3 +75,11 @@ A tenth of the fleet, three seeds, until 20 s after the last death and without t
 | | 570 | 58, 69, 77 |
 
 So the smallest fleets that held 100 on every seed are 710 and 570. Nothing below 570 was tried. The two runs at full scale did not finish, for lack of CPU time.
+
+## The overload scenario, live
+
+Commit 4df7a29, `overload.yaml` at a tenth of the fleet and `--stream-scale 0.05`, with etcd, on 10 cores without steal time. The run is valid, and every promise held.
+For the 410 s of the shortage, good requests used 97.8% of the rated streams, where the target is 97%. Work amplification was 1.000, and the slowest of 45,300 refusals took 133 ms.
+No engine crashed. One ready survivor was retired, and every logged retirement was a scale-in. The controller launched 72 machines for 20 reclaims, and retired 45. That churn was not traced.
+
+A first attempt shared those 10 cores with two other scenarios, which saturated them. I stopped all three within 100 s.

@@ -127,7 +127,7 @@ It also read the README, the glossary and the three clouds' guides, and searched
 
 The reader found 13 unclear or incomplete passages, including that failure. It rewrote 12: 3 in the tutorial and 9 in the guide.
 
-One remains: the guide does not say which price `On-demand without spares` uses. In three configurations it equalled the unweighted mean of the regions' `on_demand_price`.
-So the example prints 17.00 per hour and a saving of 56%. Ten on-demand replicas in its cheapest region cost 9.00, against which the saving is 18%.
+The last was that the guide did not say which price `On-demand without spares` uses. In three configurations it equalled the unweighted mean of the regions' `on_demand_price`.
+So the example prints 17.00 per hour and a saving of 56%. Ten on-demand replicas in its cheapest region cost 9.00, against which the saving is 18%. The guide now says both.
 
 Not checked: the tutorial's step 3 (the reader put the paths of a cached engine and model in `engine.command`, as that step allows), the dashboard's rendering (`curl` got status 200), and `--cloud`.
