@@ -22,7 +22,7 @@ or a later commit where one is named. All shared 12 cores with other work, at a 
 | Of those, contracts-2 `--internal` | With that stub, `teardown` was not complete after 80 s | On EC2, the record of a launch with an unknown outcome now [closes after 300 s](../../docs/reference/failure-handling.md). No instance was running. | Passes with a timeout of 360 s. **That is less strict than the original.** The command's default is 900 s. |
 | clients-1, -5, -11, -13 | HAProxy never answered | The script replaces two example hosts, and `deploy/haproxy.cfg` now has a third as a backup. | Pass without that line. |
 | storage-1 | `etcdctl` failed | Stores always use TLS now. | Passes with the local authority's certificate. |
-| operations-1 | A new ledger was not ready after 60 s | It upgrades 0.1.0 under traffic, which the changelog no longer supports. The wait was not traced; a cold start refuses UUIDv7 IDs for 60 s. | Passes from 0.3.0, with 1,220 of 1,220 requests complete. |
+| operations-1 | A new ledger was not ready after 60 s | It upgrades 0.1.0 under traffic, which the changelog no longer supports. [The final pass](#final-pass) found the cause. | Passes from 0.3.0, with 1,220 of 1,220 requests complete. |
 | storage-7 | The disk did not fill in 90 s | CPU starvation | Passes unchanged. |
 | engines-9 | The script's timeout | CPU starvation of llama.cpp | Passes unchanged in 86 s. |
 | apis-2 | Streams moved before the fault | The same | Passes unchanged. |
@@ -79,3 +79,42 @@ The checker attributes 6,448 of the 10,494 gaps to the generators. The other pro
 
 Controllers gained about 0.1 MB of resident memory a minute, as in [earlier soaks](soak.md), while their allocated bytes stayed between 55 and 59 MB without a trend.
 The control store's database file grew in steps from 0.6 to 1.4 MB. That was not traced.
+
+## Final pass
+
+The release's code (a615ba0b), with the adapted scripts. The soak had five reserved cores. So did 25 CPU-heavy cases, and afterwards the field and multi-region scripts.
+The other 106 cases and the audit shared 12 cores with other work. Steal time was 0%. **No run had a lost or wrong answer.**
+
+- **130 of the 131 cases pass.** operations-7 timed out, as described below. A first start was stopped after two minutes to free its cores. By then three cases had passed, and operations-6 had met the same timeout.
+- **The audit** passed all ten cases, with 75,542 attempts.
+- **The eight field scripts, regions-1 and regions-2** pass. The failed link caused 0 bad first attempts of 7,545.
+- **The soak is valid, and exits with 1**, because 15 refusals took over 200 ms.
+
+### Routers of 0.1.0 beside a new ledger
+
+operations-1, -6 and -7 restart a ledger while routers of 0.1.0 run, which the changelog does not support. Those routers send no wall time, which the ledger reads as 0.
+Its `/readyz` then says that the watermark is ahead of the clocks. The scripts probably pass only if they poll it before a router connects.
+My first guess, a cold start of 60 s, was wrong: a timeout of 120 s failed too. operations-7 passes if the old router is stopped first, so 0.1.0's stored IDs stay protected.
+All three pass from 0.3.0.
+
+### The final soak
+
+Seed 1, with a generator p99 lag of 7 ms. There were 1,115 bad requests of 363,360. All 1,716 probed IDs were trimmed, at ages of 30.9 to 43.1 s.
+
+**`fast_refusal` was violated.** Fifteen 503s took up to 315 ms. The five that the report lists were sent to one router within 0.1 s of the end of its region's 14 s partition.
+That router refused with `ledger_unavailable` then, and logged almost nothing for 0.2 s. The checker attributes all 15 to a stall of the generator. The cause was not traced, and the run was not repeated.
+Every other promise held.
+
+| Largest growth of any process | Limit | Final pass |
+| --- | --- | --- |
+| Router worker, MB | 2 | 1.5 |
+| Router supervisor, MB | 2 | 0.6 |
+| Replica, MB | 2 | 0.5 |
+| Controller, MB | 2 | 1.8 |
+| Ledger, MB | 2 | 0.9 |
+| Store supervisors, MB | 2 | 0.3 |
+| Control store's etcd; ledger store's, MB | 10 | 6.4; 3.0 |
+| Control store's database; ledger store's, MB | 1 | 0.3; 0.0 |
+| Descriptors, any role | 10 | 3 |
+
+The controllers' resident memory was still rising at the end of both soaks, so a longer one could miss that limit.
