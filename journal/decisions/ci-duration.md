@@ -67,3 +67,4 @@ At 4444e10 it passed in 1,050 s, beside other work: installation, lint and `make
 | 3afe9dd | Other work beside its first 10 minutes, on Intel cores | 328 | 161 | 170 | 369 | 1,029 |
 
 All three passed.
+At bdd7954 it passed in 1,003 s on an idle machine: 308, 153, 169 and 371.
