@@ -188,6 +188,12 @@ class ResumableStream(EnvelopeStream):
         self._end_with_error(error)
         self._responder.redirect_stream(error.format_event(self.request.endpoint))
 
+    def cut_exchange(self) -> None:
+        """The connection is still open, so the client first gets the output that the link holds."""
+        if self.link is not None:
+            self.link.cancel_stream(self, may_reconnect=bool(self.handle))
+        super().cut_exchange()
+
     def release_client(self) -> bool:
         if self._binding:
             self.cut_exchange()
@@ -267,11 +273,6 @@ class ResumableStream(EnvelopeStream):
         may_retry = verdict is Verdict.UNAVAILABLE and reconnect_count < MAX_COMMIT_RECONNECTS
         if not (may_retry and self.release_client()):
             super()._handle_commit_verdict(verdict)
-
-    def _handle_hang_up(self) -> None:
-        if self.handle and self.link is not None:
-            self.link.cancel_stream(self, may_reconnect=True)
-        super()._handle_hang_up()
 
     def _unregister_handle(self) -> None:
         """The presented cursor stays registered, so that it has only one continuation per worker."""

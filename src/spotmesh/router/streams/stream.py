@@ -345,5 +345,5 @@ class Stream(AccountedStream):
         if self._attempt is not None:
             self._attempt.release_id()
         if self.link is not None:
-            self.link.cancel_stream(self)
+            self.link.cancel_stream(self, may_reconnect=outcome == "cancelled" and bool(self.handle))
         self._owner.remove_stream(self)
