@@ -133,7 +133,7 @@ class Answer(AnswerPlanner):
                     self._seal()
         has_output = False
         if self._state is _State.WITHHOLDING:
-            self._withheld.add_delta(piece.delta)
+            self._withhold_piece(piece)
         elif pieces := self._held.take_unsplit_pieces(piece) + self._held.add_piece(piece):
             has_output = True
             self._deliver_pieces(pieces)
@@ -158,6 +158,7 @@ class Answer(AnswerPlanner):
         self._withheld.add_delta(last_piece.delta)
         if ending.stop_text:
             self._withheld.remove_suffix(ending.stop_text)
+        self._withheld.add_other_fields(ending.extras.delta)
         delta = self._withheld.delta
         usage_fields = ending.usage_fields or {}
         usage = self.build_usage(ending.completion_tokens, usage_fields.get("usage") or {})
@@ -211,7 +212,11 @@ class Answer(AnswerPlanner):
     def _withhold_pieces(self) -> None:
         self._state = _State.WITHHOLDING
         for piece in self._held.take_pieces():
-            self._withheld.add_delta(piece.delta)
+            self._withhold_piece(piece)
+
+    def _withhold_piece(self, piece: TextSegment) -> None:
+        self._withheld.add_delta(piece.delta)
+        self._withheld.add_other_fields(piece.extras.delta)
 
     def _seal(self) -> None:
         self._state = _State.SEALED

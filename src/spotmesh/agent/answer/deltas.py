@@ -10,6 +10,11 @@ CONTENT = "content"
 REASONING_LABELS = ("reasoning_content", "reasoning")
 TEXT_LABELS = frozenset({CONTENT, *REASONING_LABELS})
 """The fields of a delta that an engine can continue. A completion's text counts as content."""
+CALL_FIELDS = frozenset({"tool_calls", "function_call"})
+OUTPUT_FIELDS = TEXT_LABELS | CALL_FIELDS
+"""The fields of a delta that the agent interprets. Any other is delivered with the next text."""
+REASONING_FIELDS = (*REASONING_LABELS, "reasoning_details")
+"""What `include_reasoning: false` removes. Hosted endpoints repeat the reasoning in the last."""
 
 _IDENTIFYING_FIELDS = frozenset({"id", "type"})
 

@@ -60,7 +60,8 @@ class HeldText:
         self.pieces.append(piece)
         if not piece.delta:
             # Its token may be part of a character, or markup that a parser is still reading.
-            return [] if piece.token_count or len(self.pieces) > 1 else self.take_pieces()
+            is_held = piece.token_count or piece.extras.delta or len(self.pieces) > 1
+            return [] if is_held else self.take_pieces()
         if not piece.delta.keys() <= TEXT_LABELS:
             self._text += "".join(text for _, text in list_arguments(piece.delta))
             return [] if self._text.endswith(self._stop_prefixes) else self.take_pieces()

@@ -16,13 +16,14 @@ _encode_json = msgspec.json.Encoder().encode
 
 
 class Extras(NamedTuple):
-    """The fields of an engine's event, and of its choice, that the agent does not interpret."""
+    """The fields of an engine's event, of its choice and of its delta that the agent does not interpret."""
 
     event: JsonObject
     choice: JsonObject
+    delta: JsonObject
 
 
-NO_EXTRAS = Extras({}, {})
+NO_EXTRAS = Extras({}, {}, {})
 
 
 def format_event(event: JsonObject) -> bytes:
@@ -150,7 +151,7 @@ class AnswerOutput:
 
     def _append_delta(self, delta: JsonObject, extras: Extras, entry: Entry | None) -> None:
         if self._request.is_streaming and (delta or extras is not NO_EXTRAS):
-            self._events.append(format_event(self._build_event(delta, extras)))
+            self._events.append(format_event(self._build_event(delta | extras.delta, extras)))
         if entry is not None:
             entry.prompt_tokens, self.prompt_tokens = self.prompt_tokens, 0
             entry.cached_tokens, self.cached_tokens = self.cached_tokens, None

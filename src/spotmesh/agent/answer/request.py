@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from spotmesh.agent.answer.client_fields import decode_client_fields
-from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, TEXT_LABELS, JsonObject
+from spotmesh.agent.answer.deltas import CALL_FIELDS, CONTENT, REASONING_LABELS, TEXT_LABELS, JsonObject
 from spotmesh.agent.answer.errors import RequestRejectedError
 from spotmesh.agent.answer.sampling import has_fixed_sample, loses_sampler_state, pin_repetition_penalty
 from spotmesh.agent.answer.traits import EngineTraits
@@ -65,7 +65,7 @@ class AnswerRequest:
         return self.fields.get("include_reasoning") is False
 
     def find_withheld_kind(self, delta: JsonObject) -> WithheldOutput | None:
-        if not delta.keys() <= TEXT_LABELS:
+        if not CALL_FIELDS.isdisjoint(delta):
             return "tool_calls"
         return None if self.constrained_labels.isdisjoint(delta) else "structured_output"
 

@@ -20,6 +20,10 @@ class WithheldDelta:
         self._last_label = next(reversed(delta), self._last_label)
         merge_delta(self.delta, delta)
 
+    def add_other_fields(self, fields: JsonObject) -> None:
+        """Take the fields of a delta that are not among OUTPUT_FIELDS."""
+        merge_delta(self.delta, fields)
+
     def remove_suffix(self, suffix: str) -> None:
         delta, label = self.delta, self._last_label
         if label == "tool_calls":

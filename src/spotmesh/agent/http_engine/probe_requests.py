@@ -28,6 +28,8 @@ class ProbeResult:
     has_early_output: bool = False
     """Output preceded the event with the finish_reason."""
     has_uncounted_output: bool = False
+    """An event had output, and no running count above that of the events before it."""
+    completion_token_count: int = 0
 
     @property
     def content(self) -> str:
@@ -38,10 +40,13 @@ class ProbeResult:
         self.has_timings |= reply.timings is not None
         if reply.usage:
             self.prompt_token_count = reply.usage.prompt_tokens
+        earlier_count = self.completion_token_count
+        self.completion_token_count = (reply.usage and reply.usage.completion_tokens) or earlier_count
+        is_counted = self.completion_token_count > earlier_count
         for choice in reply.choices or ():
             self.choices.append(choice)
             self.has_early_output |= bool(choice.get_output()) and not choice.finish_reason
-            self.has_uncounted_output |= bool(choice.get_output()) and not reply.usage
+            self.has_uncounted_output |= bool(choice.get_output()) and not is_counted
             merge_delta(self.message, choice.get_output())
 
 

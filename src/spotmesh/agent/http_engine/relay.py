@@ -5,10 +5,13 @@ from collections.abc import Callable, Set
 from spotmesh.agent.answer.answer import Answer, Ending, TextSegment
 from spotmesh.agent.answer.deltas import (
     CONTENT,
+    OUTPUT_FIELDS,
+    REASONING_FIELDS,
     TEXT_LABELS,
     JsonObject,
     build_arguments_delta,
     list_arguments,
+    merge_delta,
 )
 from spotmesh.agent.answer.errors import EngineError
 from spotmesh.agent.answer.output import NO_EXTRAS, Extras
@@ -45,6 +48,7 @@ class StreamRelay:
         opening: ContinuationOpening | None = None,
     ) -> None:
         self._opening = opening
+        self._echoes_prefix = traits.echoes_prefix
         self._record_work = record_work
         self._record_activity = record_activity
         request = answer.request
@@ -73,7 +77,7 @@ class StreamRelay:
         self._token_count = 0
         self._last_choice: Choice | None = None
         self._last_piece: TextSegment | None = None
-        self._end_extras = Extras({}, {})
+        self._end_extras = Extras({}, {}, {})
         self._usage_fields: JsonObject = {}
 
     def handle_payload(self, payload: bytes) -> None:
@@ -91,7 +95,9 @@ class StreamRelay:
         delta = choice.get_output()
         if not all(isinstance(delta[label], str) for label in delta.keys() & TEXT_LABELS):
             raise EngineError("the server sent text that is not a string")
-        piece = self._build_piece(reply, choice, delta)
+        token_count = self._count_new_tokens(reply, choice, delta)
+        delta_fields = {} if delta.keys() <= OUTPUT_FIELDS else self._take_other_fields(delta)
+        piece = self._build_piece(choice, delta, token_count)
         choice_fields = _get_other_fields(fields["choices"][0], _CHOICE_FIELDS) if reply.choices else {}
         if self._last_choice and delta:
             raise EngineError("the server sent output after its finish_reason")
@@ -102,10 +108,12 @@ class StreamRelay:
                 return
         if choice.finish_reason or self._last_choice:
             self._last_choice, self._last_piece = self._last_choice or choice, self._last_piece or piece
-            self._end_extras.event.update(_get_other_fields(fields, _EVENT_FIELDS))
-            self._end_extras.choice.update(choice_fields)
+            self._add_end_extras(
+                Extras(_get_other_fields(fields, _EVENT_FIELDS), choice_fields, delta_fields)
+            )
         else:
-            self._add_piece(piece, Extras(_get_other_fields(fields, self._hidden_fields), choice_fields))
+            event_fields = _get_other_fields(fields, self._hidden_fields)
+            self._add_piece(piece, Extras(event_fields, choice_fields, delta_fields))
 
     def has_invalid_call(self) -> bool:
         """Return whether the server reports a success for a call whose arguments are not JSON."""
@@ -152,8 +160,19 @@ class StreamRelay:
         self._deliver_pending_piece()
         self._answer.finish(ending)
 
-    def _build_piece(self, reply: Reply, choice: Choice, delta: JsonObject) -> TextSegment:
-        request, token_count = self._answer.request, self._count_new_tokens(reply, choice, delta)
+    def _take_other_fields(self, delta: JsonObject) -> JsonObject:
+        """Remove from delta all but OUTPUT_FIELDS. Return those of them that the client may see."""
+        fields = {name: delta.pop(name) for name in list(delta) if name not in OUTPUT_FIELDS}
+        hidden_names = REASONING_FIELDS if self._answer.request.omits_reasoning else ()
+        return {name: value for name, value in fields.items() if name not in hidden_names}
+
+    def _add_end_extras(self, extras: Extras) -> None:
+        self._end_extras.event.update(extras.event)
+        self._end_extras.choice.update(extras.choice)
+        merge_delta(self._end_extras.delta, extras.delta)
+
+    def _build_piece(self, choice: Choice, delta: JsonObject, token_count: int) -> TextSegment:
+        request = self._answer.request
         for call_index, text in list_arguments(delta):
             self._arguments.add_text(call_index, text)
         if opening := self._opening:
@@ -167,7 +186,8 @@ class StreamRelay:
 
     def _count_new_tokens(self, reply: Reply, choice: Choice, delta: JsonObject) -> int:
         total = reply.get_generated_token_count()
-        if total is None:
+        # Some servers report 0 until their last event. Only an echo of the prompt is output without a token.
+        if total is None or not (total or self._echoes_prefix):
             total = self._token_count + (len(choice.token_ids or ()) or bool(delta))
         new_count, self._token_count = max(0, total - self._token_count), total
         return new_count
@@ -176,12 +196,16 @@ class StreamRelay:
         answer, request = self._answer, self._answer.request
         if not piece.token_count:
             self._record_activity()
-        if not request.is_streaming:
-            self._end_extras.event.update(extras.event)
-            self._end_extras.choice.update(extras.choice)
-        elif request.includes_continuous_usage and piece.delta:
+        # Until the first token, an error must find the client without output, unless it asked for progress.
+        is_opening = not (
+            self.has_output or piece.delta or piece.token_count or "prompt_progress" in extras.event
+        )
+        if request.is_streaming and request.includes_continuous_usage and piece.delta:
             extras.event["usage"] = answer.build_usage(self._token_count, {})
-        if not request.is_streaming or not (extras.event or extras.choice):
+        if not any(extras):
+            extras = NO_EXTRAS
+        elif is_opening or not request.is_streaming:
+            self._add_end_extras(extras)
             extras = NO_EXTRAS
         if not (piece.delta or piece.token_count or extras is not NO_EXTRAS):
             return

@@ -124,11 +124,16 @@ class HostedEngine(HttpEngine):
         await super()._run_generation(generation)
 
     def _end_with_error(self, generation: Generation, error: Exception) -> None:
-        """Until the endpoint has generated, any error is a rejection: the fleet may serve the request."""
+        """Until the endpoint has generated, any error is a rejection: the fleet may serve the request.
+
+        A later error is a failure. Its status and message concern the operator's account, not the client.
+        """
         if isinstance(error, EngineUnavailableError):
             self._on_refusal(len(self._tasks))
         is_unstarted = isinstance(generation, ForwardedGeneration) and not generation.has_token
-        if is_unstarted and isinstance(error, EngineError | RequestRejectedError):
+        if not isinstance(error, EngineError | RequestRejectedError):
+            super()._end_with_error(generation, error)
+        elif is_unstarted:
             generation.cut("rejected")
         else:
-            super()._end_with_error(generation, error)
+            generation.cut("unavailable" if isinstance(error, EngineUnavailableError) else "engine_failure")
