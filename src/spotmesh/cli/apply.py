@@ -42,8 +42,7 @@ def _is_same_relative_path(difference: "Difference", directory: Path) -> bool:
     )
 
 
-def _print_differences(config: "ServiceConfig", directory: Path, reports: dict[str, "ConfigReport"]) -> bool:
-    """Return whether any process has other live settings than config."""
+def _print_differences(config: "ServiceConfig", directory: Path, reports: dict[str, "ConfigReport"]) -> None:
     from spotmesh.config.live import convert_to_document, list_differences
 
     document = convert_to_document(config)
@@ -71,10 +70,9 @@ def _print_differences(config: "ServiceConfig", directory: Path, reports: dict[s
         typer.echo("\n  ".join(["Not applied, since they need a restart:", *lines]))
     for note in notes:
         typer.echo(note)
-    return bool(live_lines)
 
 
-async def _wait_for_adoption(config: "ServiceConfig", version: int, processes: set[str]) -> None:
+async def _wait_for_adoption(config: "ServiceConfig", version: int) -> None:
     import asyncio
     import time
 
@@ -93,8 +91,8 @@ async def _wait_for_adoption(config: "ServiceConfig", version: int, processes: s
     errors += [f"{name} {report.error}" for name, report in reports.items() if report.error]
     if errors:
         exit_with_error(f"the settings are stored, but {'; '.join(errors)}")
-    for name in sorted(processes - reports.keys()):
-        typer.echo(f"warning: {name} has stopped answering. It takes the settings when it returns.", err=True)
+    for name in sorted(replies.keys() - reports.keys()):
+        typer.echo(f"warning: {name} does not answer. It takes the settings when it returns.", err=True)
     typer.echo(f"Applied in {len(reports)} of {len(replies)} controllers and routers.")
 
 
@@ -115,16 +113,13 @@ async def _apply_file(path: Path, *, is_dry_run: bool) -> None:
         elif reply.status is not None:
             exit_with_error(f"{process}: {reply}; nothing has changed")
         else:
-            typer.echo(f"warning: {process}: {reply}. It takes the settings when it returns.", err=True)
+            typer.echo(f"warning: {process}: {reply}", err=True)
     names = [name for name in config.controllers if f"controller {name}" in reports]
     if not names:
         exit_with_error("no controller answered; nothing has changed")
     base_version = max(report.version for report in reports.values())
-    has_changes = _print_differences(config, path.absolute().parent, reports)
-    # A process that did not answer, or has refused the stored settings, may differ too.
-    is_uniform = base_version and not any(report.error for report in reports.values())
-    if not has_changes and is_uniform and all(each.version == base_version for each in reports.values()):
-        return
+    # Equal reports do not show that nothing changes: those processes may be cut off from the store.
+    _print_differences(config, path.absolute().parent, reports)
     try:
         change = ConfigChange(extract_live_settings(config), base_version, is_dry_run)
         version = await submit_change(config, names, change)
@@ -135,7 +130,7 @@ async def _apply_file(path: Path, *, is_dry_run: bool) -> None:
     if is_dry_run:
         typer.echo("The controllers would accept this. Nothing has changed.")
     else:
-        await _wait_for_adoption(config, version, set(reports))
+        await _wait_for_adoption(config, version)
 
 
 def apply_config(

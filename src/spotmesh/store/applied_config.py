@@ -67,17 +67,22 @@ class ConfigFollower:
     def build_report(self) -> ConfigReport:
         return ConfigReport(convert_to_document(self.config), self._applied.version, self.error)
 
+    async def read_newest_settings(
+        self, settings: Document, base_version: int
+    ) -> tuple[bytes | None, AppliedSettings]:
+        """Also return the stored value. Raise if a version after base_version differs from settings."""
+        value = await read_value(self._store, CONFIGURATION_KEY)
+        newest = max(_decode_settings(value), self._applied, key=lambda each: each.version)
+        if newest.version > base_version and newest.settings != settings:
+            raise SupersededSettingsError("another command has applied settings meanwhile; run this again")
+        return value, newest
+
     async def store_settings(self, settings: Document, base_version: int) -> int:
         """Return the version. A repetition has no effect, and neither has a copy that was overtaken."""
         while True:
-            value = await read_value(self._store, CONFIGURATION_KEY)
-            newest = max(_decode_settings(value), self._applied, key=lambda each: each.version)
+            value, newest = await self.read_newest_settings(settings, base_version)
             if newest.version > base_version:
-                if newest.settings == settings:
-                    return newest.version
-                raise SupersededSettingsError(
-                    "another command has applied settings meanwhile; run this again"
-                )
+                return newest.version
             applied = AppliedSettings(max(base_version + 1, time.time_ns() // 1000), settings)
             if await self._replace_value(value, applied):
                 return applied.version

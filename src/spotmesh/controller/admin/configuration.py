@@ -40,6 +40,7 @@ def create_configuration_routes(
                 raise web.HTTPServiceUnavailable(text="this controller's settings may be stale\n")
             await check_config(merge_live_settings(follower.config, change.settings))
             if change.is_dry_run:
+                await follower.read_newest_settings(change.settings, change.base_version)
                 return web.json_response(change.base_version)
             return web.json_response(await follower.store_settings(change.settings, change.base_version))
         except (msgspec.DecodeError, UnicodeDecodeError, ConfigError) as error:
