@@ -4,21 +4,25 @@ import asyncio
 from unittest.mock import Mock
 
 import msgspec
+import pytest
 
 from spotmesh.protocol.canary import Canary, TrafficSplit
 from spotmesh.protocol.overflow_share import OVERFLOW_SHARE_KEY
+from spotmesh.protocol.settings import SETTINGS_KEY
 from spotmesh.protocol.status import OperatorSettings
 from spotmesh.router.directory import Directory, ReplicaEntry
+from spotmesh.runtime.admin import AdminError
 from spotmesh.store.base import Put, StoreUnavailableError
 from spotmesh.store.factory import open_store
 from tests.support.data_plane import create_config, wait_until
 
 
 async def test_directory_without_the_store_is_not_held_by_a_stale_peer(monkeypatch):
-    async def fetch_entries(address, *_):
-        return [ReplicaEntry(f"slot-of-{address}", "r", "127.0.0.1:1")]
+    async def call_admin(address, security, path):
+        entries = [ReplicaEntry(f"slot-of-{address}", "r", "127.0.0.1:1")]
+        return msgspec.json.encode(entries if path == "/replicas" else OperatorSettings())
 
-    monkeypatch.setattr("spotmesh.router.directory._fetch_entries", fetch_entries)
+    monkeypatch.setattr("spotmesh.runtime.admin.call_admin", call_admin)
     monkeypatch.setattr("spotmesh.router.directory.PEER_POLL_INTERVAL_S", 0.01)
     directory = Directory(Mock(), lambda update: None)
     task = asyncio.create_task(directory.follow_peers(["stale", "current"], Mock()))
@@ -60,15 +64,58 @@ async def test_directory_forwards_the_overflow_share_and_ignores_one_above_1(tmp
 
 
 async def test_directory_without_the_store_copies_the_canary_from_a_controller(monkeypatch):
-    settings, updates = [OperatorSettings(canary=Canary("2", 0.05))], []
+    settings, updates = [OperatorSettings(canary=Canary("2", 0.05), version=1)], []
 
     async def call_admin(address, security, path):
-        return msgspec.json.encode(settings[-1] if path == "/settings" else [ReplicaEntry("slot", "r", "")])
+        return msgspec.json.encode(settings[-1] if "settings" in path else [ReplicaEntry("slot", "r", "")])
 
     monkeypatch.setattr("spotmesh.runtime.admin.call_admin", call_admin)
     monkeypatch.setattr("spotmesh.router.directory.PEER_POLL_INTERVAL_S", 0.01)
     task = asyncio.create_task(Directory(Mock(), updates.append).follow_controller("controller", Mock()))
     await wait_until(lambda: updates and updates[-1].split == TrafficSplit(settings[0].canary))
-    settings.append(OperatorSettings(revision="2"))
+    settings.append(OperatorSettings(revision="2", version=2))
     await wait_until(lambda: updates[-1].split == TrafficSplit())
     task.cancel()
+
+
+CANARY_SETTINGS = OperatorSettings(canary=Canary("2", 0.05), version=1)
+ROLLBACK_SETTINGS = OperatorSettings(withdrawn_revisions=("2",), version=2)
+
+
+@pytest.mark.parametrize(
+    ("settings_by_peer", "expected_split"),
+    [
+        ({"a": CANARY_SETTINGS}, TrafficSplit(CANARY_SETTINGS.canary)),
+        ({"a": ROLLBACK_SETTINGS, "b": CANARY_SETTINGS}, TrafficSplit(None, ("2",))),
+        ({"a": CANARY_SETTINGS, "b": AdminError("timeout")}, TrafficSplit(CANARY_SETTINGS.canary)),
+        ({"a": AdminError("a router of 0.4.0", 404)}, TrafficSplit()),
+    ],
+)
+async def test_first_copy_of_the_replicas_has_the_newest_split(monkeypatch, settings_by_peer, expected_split):
+    async def call_admin(address, security, path):
+        reply = [ReplicaEntry("slot", "r", "")] if path == "/replicas" else settings_by_peer[address]
+        if isinstance(reply, AdminError):
+            raise reply
+        return msgspec.json.encode(reply)
+
+    monkeypatch.setattr("spotmesh.runtime.admin.call_admin", call_admin)
+    monkeypatch.setattr("spotmesh.router.directory.PEER_POLL_INTERVAL_S", 0.01)
+    updates = []
+    task = asyncio.create_task(Directory(Mock(), updates.append).follow_peers(list(settings_by_peer), Mock()))
+    await wait_until(lambda: updates)
+    task.cancel()
+    assert (len(updates[0].added), updates[0].split) == (1, expected_split)
+
+
+async def test_restored_backup_does_not_revert_the_split(tmp_path):
+    config, updates = create_config(tmp_path), []
+    store = open_store(config.control_store, config.security)
+    await store.commit([], [Put(SETTINGS_KEY, msgspec.json.encode(ROLLBACK_SETTINGS))])
+    task = asyncio.create_task(Directory(store, updates.append).follow_store())
+    await wait_until(lambda: updates)
+    await store.commit([], [Put(SETTINGS_KEY, msgspec.json.encode(CANARY_SETTINGS))])
+    await wait_until(lambda: len(updates) > 1)
+    assert {update.split for update in updates} == {TrafficSplit(None, ("2",))}
+    task.cancel()
+    await asyncio.wait([task])
+    await store.close()

@@ -9,6 +9,8 @@ import msgspec
 from spotmesh.protocol.status import OperatorSettings
 
 SETTINGS_KEY = "controller/settings"
+SETTINGS_PATH = "/settings"
+"""With `?local`, the admin endpoints of controllers and routers serve their own copy here."""
 OTHER_FIELDS = "*"
 """The key in field_versions for every field without a key of its own."""
 

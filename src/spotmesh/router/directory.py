@@ -16,9 +16,10 @@ from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY, GeographyDe
 from spotmesh.protocol.overflow_share import OVERFLOW_SHARE_KEY, decode_overflow_share
 from spotmesh.protocol.replicas import REPLICAS_PATH, create_replica_entry
 from spotmesh.protocol.replicas import ReplicaEntry as ReplicaEntry
-from spotmesh.protocol.settings import SETTINGS_KEY
+from spotmesh.protocol.settings import SETTINGS_KEY, SETTINGS_PATH, merge_settings
 from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot
-from spotmesh.store.base import Store, StoreUnavailableError, get_prefix_end
+from spotmesh.protocol.status import OperatorSettings
+from spotmesh.store.base import Store, StoreUnavailableError, get_prefix_end, read_value
 
 RETRY_INTERVAL_S = 0.5
 PEER_POLL_INTERVAL_S = 2.0
@@ -48,23 +49,28 @@ class DirectoryUpdate(msgspec.Struct, tag=True):
     """None leaves the known split unchanged."""
 
 
-async def _fetch_entries(admin_address: str, security: SecurityConfig, path: str) -> list[ReplicaEntry]:
+class _PeerCopy(NamedTuple):
+    entries: list[ReplicaEntry]
+    settings: OperatorSettings
+    """Read after entries, so they name every canary among those."""
+
+
+async def _fetch_copy(admin_address: str, security: SecurityConfig, replicas_path: str) -> _PeerCopy:
+    """Return no entries unless the peer answers both calls."""
     # Workers import this module, and aiohttp would add 13 MB to each.
     from spotmesh.runtime.admin import AdminError, call_admin
 
+    entries: list[ReplicaEntry] = []
     try:
-        return msgspec.json.decode(await call_admin(admin_address, security, path), type=list[ReplicaEntry])
-    except (AdminError, msgspec.DecodeError):
-        return []
-
-
-async def _fetch_split(admin_address: str, security: SecurityConfig) -> TrafficSplit | None:
-    from spotmesh.runtime.admin import AdminError, call_admin
-
-    try:
-        return msgspec.json.decode(await call_admin(admin_address, security, "/settings"), type=TrafficSplit)
-    except (AdminError, msgspec.DecodeError):
-        return None
+        body = await call_admin(admin_address, security, replicas_path)
+        entries = msgspec.json.decode(body, type=list[ReplicaEntry])
+        body = await call_admin(admin_address, security, f"{SETTINGS_PATH}?local")
+        return _PeerCopy(entries, msgspec.json.decode(body, type=OperatorSettings))
+    except AdminError as error:
+        # A peer of 0.4.0 replies with an error status, unless it is a controller that reaches the store.
+        return _PeerCopy([] if error.status is None else entries, OperatorSettings())
+    except msgspec.DecodeError:
+        return _PeerCopy([], OperatorSettings())
 
 
 class Directory:
@@ -74,9 +80,10 @@ class Directory:
         self.entries: dict[str, ReplicaEntry] = {}
         self.is_current = False
         self.is_loaded = False
+        self.settings = OperatorSettings()
+        """The newest value seen of each field. They are read with the entries, whose traffic they split."""
         self._demand: GeographyDemand | None = None
         self._overflow_share: float | None = None
-        self._split: TrafficSplit | None = None
         self._has_read_store = False
         self._copied_at = -math.inf
         self._store = store
@@ -96,18 +103,18 @@ class Directory:
             tasks.create_task(self._retry_slots())
             tasks.create_task(self._follow_value(GEOGRAPHY_DEMAND_KEY, self._set_demand))
             tasks.create_task(self._follow_value(OVERFLOW_SHARE_KEY, self._set_overflow_share))
-            tasks.create_task(self._follow_value(SETTINGS_KEY, self._set_split))
+            tasks.create_task(self._follow_value(SETTINGS_KEY, self._merge_settings))
 
     async def follow_peers(self, admin_addresses: Sequence[str], security: SecurityConfig) -> None:
         """Until the store's first answer, copy the entries of all peers, since any one may be stale."""
         await asyncio.sleep(PEER_POLL_INTERVAL_S)
         while not self._has_read_store:
-            calls = [_fetch_entries(address, security, REPLICAS_PATH) for address in admin_addresses]
-            entries = [entry for reply in await asyncio.gather(*calls) for entry in reply]
-            if entries and not self._has_read_store:
+            calls = [_fetch_copy(address, security, REPLICAS_PATH) for address in admin_addresses]
+            copies = await asyncio.gather(*calls)
+            if any(copy.entries for copy in copies) and not self._has_read_store:
                 if not self.is_loaded:
                     logger.warning("serving from a peer's replicas; the control store has not answered")
-                self._replace_entries(entries)
+                self._apply_copies(copies)
             await asyncio.sleep(PEER_POLL_INTERVAL_S)
 
     async def follow_controller(self, admin_address: str, security: SecurityConfig) -> None:
@@ -115,21 +122,19 @@ class Directory:
         while True:
             await asyncio.sleep(PEER_POLL_INTERVAL_S)
             if not self.is_current:
-                entries = await _fetch_entries(admin_address, security, f"{REPLICAS_PATH}?current")
-                if entries and not self.is_current:
+                copy = await _fetch_copy(admin_address, security, f"{REPLICAS_PATH}?current")
+                if copy.entries and not self.is_current:
                     self._copied_at, self._has_read_store = time.monotonic(), True
-                    self._replace_entries(entries)
-                    await self._copy_split(admin_address, security)
+                    self._apply_copies([copy])
 
-    async def _copy_split(self, admin_address: str, security: SecurityConfig) -> None:
-        """With a stale canary, most traffic would avoid the replicas of its completed rollout."""
-        split = await _fetch_split(admin_address, security)
-        if split is not None and split != self._split and not self.is_current:
-            self._split = split
+    def _apply_copies(self, copies: Sequence[_PeerCopy]) -> None:
+        previous_settings = self.settings
+        for copy in copies:
+            self.settings = merge_settings(copy.settings, self.settings)
+        entries = {entry.slot_id: entry for copy in copies for entry in copy.entries}
+        self._apply_entries(dict.fromkeys(self.entries) | entries)
+        if self.settings != previous_settings:
             self._on_update(self._create_update())
-
-    def _replace_entries(self, entries: list[ReplicaEntry]) -> None:
-        self._apply_entries(dict.fromkeys(self.entries) | {each.slot_id: each for each in entries})
 
     async def _retry_slots(self) -> None:
         while True:
@@ -144,6 +149,7 @@ class Directory:
     async def _follow_slots(self) -> None:
         end_key = get_prefix_end(SLOT_PREFIX)
         result = await self._store.read_range(SLOT_PREFIX, end_key)
+        self._apply_value(SETTINGS_KEY, await read_value(self._store, SETTINGS_KEY), self._merge_settings)
         values: dict[str, bytes | None] = {SLOT_PREFIX + slot_id: None for slot_id in self.entries}
         self._apply_values(values | {entry.key: entry.value for entry in result.entries})
         self.is_current = self._has_read_store = True
@@ -151,24 +157,24 @@ class Directory:
             self._apply_values({change.key: change.value for change in changes})
 
     async def _follow_value(self, key: str, set_value: Callable[[bytes], None]) -> None:
-        def apply_value(value: bytes | None) -> None:
-            if value is None:
-                return
-            try:
-                set_value(value)
-            except ValueError as error:
-                logger.error("ignoring %s: %s", key, error)
-            if self.is_loaded:
-                self._on_update(self._create_update())
-
         while True:
             with contextlib.suppress(StoreUnavailableError):
                 result = await self._store.read_range(key, get_prefix_end(key))
                 for entry in result.entries:
-                    apply_value(entry.value)
+                    self._apply_value(key, entry.value, set_value)
                 async for changes in self._store.watch_range(key, get_prefix_end(key), result.revision):
-                    apply_value(changes[-1].value)
+                    self._apply_value(key, changes[-1].value, set_value)
             await asyncio.sleep(RETRY_INTERVAL_S)
+
+    def _apply_value(self, key: str, value: bytes | None, set_value: Callable[[bytes], None]) -> None:
+        if value is None:
+            return
+        try:
+            set_value(value)
+        except ValueError as error:
+            logger.error("ignoring %s: %s", key, error)
+        if self.is_loaded:
+            self._on_update(self._create_update())
 
     def _set_demand(self, value: bytes) -> None:
         self._demand = decode_geography_demand(value)
@@ -176,11 +182,12 @@ class Directory:
     def _set_overflow_share(self, value: bytes) -> None:
         self._overflow_share = decode_overflow_share(value)
 
-    def _set_split(self, value: bytes) -> None:
-        self._split = msgspec.json.decode(value, type=TrafficSplit)
+    def _merge_settings(self, value: bytes) -> None:
+        self.settings = merge_settings(msgspec.json.decode(value, type=OperatorSettings), self.settings)
 
     def _create_update(self) -> DirectoryUpdate:
-        return DirectoryUpdate([], [], self._demand, None, self._overflow_share, self._split)
+        split = TrafficSplit(self.settings.canary, self.settings.withdrawn_revisions)
+        return DirectoryUpdate([], [], self._demand, None, self._overflow_share, split)
 
     def _apply_values(self, values: dict[str, bytes | None]) -> None:
         entries: dict[str, ReplicaEntry | None] = {}

@@ -9,6 +9,7 @@ from spotmesh.controller.admin.api import create_routes
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.status.history import StatusHistory
 from spotmesh.protocol.slots import Offering, SlotRecord
+from spotmesh.protocol.status import OperatorSettings
 from spotmesh.router.directory import Directory
 from spotmesh.runtime.admin import serve_admin
 from tests.support.control_plane.world import build_config
@@ -28,7 +29,7 @@ async def test_router_copies_replicas_only_while_the_controller_follows_the_stor
         address="host:1",
     )
     observer = Observer(build_config(security=security), None, {}, time.time)
-    observer.mirror = SimpleNamespace(records={"new": record}, is_current=False)
+    observer.mirror = SimpleNamespace(records={"new": record}, is_current=False, settings=OperatorSettings())
     routes, updates = create_routes(observer, None, None, StatusHistory()), asyncio.Queue()
     directory = Directory(None, updates.put_nowait)
     async with (

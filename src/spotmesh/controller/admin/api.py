@@ -15,6 +15,7 @@ from spotmesh.controller.state.settings import (
 )
 from spotmesh.controller.status.history import StatusHistory
 from spotmesh.protocol.replicas import REPLICAS_PATH, create_replica_entry
+from spotmesh.protocol.settings import SETTINGS_PATH
 from spotmesh.protocol.status import OperatorSettings, SettingsChange
 from spotmesh.store.base import Store, StoreUnavailableError
 
@@ -38,7 +39,9 @@ def create_routes(
         entries = map(create_replica_entry, observer.mirror.records.values())
         return _create_json_response(list(filter(None, entries)))
 
-    async def serve_settings(_: web.Request) -> web.Response:
+    async def serve_settings(request: web.Request) -> web.Response:
+        if "local" in request.query:
+            return _create_json_response(observer.mirror.settings)
         return await respond_with_settings(restore_settings(store, observer.mirror.settings))
 
     async def change_settings(request: web.Request) -> web.Response:
@@ -76,8 +79,8 @@ def create_routes(
         web.get("/status", serve_status),
         web.get(REPLICAS_PATH, serve_replicas),
         create_history_route(history),
-        web.get("/settings", serve_settings),
-        web.post("/settings", change_settings),
+        web.get(SETTINGS_PATH, serve_settings),
+        web.post(SETTINGS_PATH, change_settings),
     ]
 
 

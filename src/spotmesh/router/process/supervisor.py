@@ -18,6 +18,7 @@ from spotmesh.config.base import split_address
 from spotmesh.config.live import extract_live_settings
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.replicas import REPLICAS_PATH
+from spotmesh.protocol.settings import SETTINGS_PATH
 from spotmesh.protocol.status import RouterStatus
 from spotmesh.protocol.traffic import TrafficWindow, build_router_status
 from spotmesh.router.auth.key_reloader import KeyGrants
@@ -195,6 +196,9 @@ class Supervisor:
     async def _list_replicas(self, _: web.Request) -> web.Response:
         return web.json_response(body=msgspec.json.encode(list(self._directory.entries.values())))
 
+    async def _get_settings(self, _: web.Request) -> web.Response:
+        return web.json_response(body=msgspec.json.encode(self._directory.settings))
+
     async def _serve_operators(self) -> None:
         """Serve the admin and weight ports through a drain, until a successor shares them."""
         async with contextlib.AsyncExitStack() as stack:
@@ -207,6 +211,7 @@ class Supervisor:
                     routes=[
                         web.get("/status", self._get_status),
                         web.get(REPLICAS_PATH, self._list_replicas),
+                        web.get(SETTINGS_PATH, self._get_settings),
                         web.get(CONFIGURATION_PATH, self._get_config_report),
                         web.get(KEY_USAGE_PATH, self._limits.serve_peer),
                         web.get(UPTIMES_PATH, self._get_uptimes),
