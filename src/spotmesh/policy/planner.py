@@ -164,15 +164,16 @@ class Planner(abc.ABC):
         )
 
     def _set_state(self, state: PolicyState) -> None:
+        # Until the first measurement, the configuration's initial values apply, which may have changed.
         if state.forecast.first_sample_at is not None:
             self._forecaster.state, self._forecaster.prior_headroom = state.forecast, 0
+            if state.resident_shares is not None:
+                self._resident_demand.shares = state.resident_shares
         pools = self._topology.pool_by_offering
         self._refusing_pools = {pools[item] for item in state.refusing_offerings if item in pools}
         self._has_inherited_fleet = False
         self._slots.reserves_region_slots = state.reserves_region_slots
         self._price_tracker.restore_prices(state.prices)
-        if state.resident_shares is not None:
-            self._resident_demand.shares = state.resident_shares
 
     def _classify_pools(self, snapshot: Snapshot) -> None:  # noqa: B027
         """Update the base and fallback pools, before the replicas are counted."""

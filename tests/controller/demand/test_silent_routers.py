@@ -88,6 +88,18 @@ def test_sampling_noise_of_light_traffic_is_not_taken_for_a_silent_routers_clien
     assert sum(verdicts) / len(verdicts) == pytest.approx(expected_share, abs=0.03)
 
 
+@pytest.mark.parametrize(("period_s", "request_count", "stopped_names"), [(15, 1, set()), (1, 3, {"other"})])
+def test_short_requests_that_only_replicas_sample_are_no_silent_routers_clients(
+    period_s, request_count, stopped_names
+):
+    estimator = DemandEstimator(build_config(), ["router", "other"])
+    for second in range(120):
+        count = request_count * (second % period_s == period_s - 1)
+        estimator.record_report(DemandReport("router", "r0", 1.0, 0, count, count, 0, 0, [], []), second)
+        estimator.update(second, open_request_count=count, stopped_names=stopped_names)
+        assert not estimator.has_unreported_requests
+
+
 def test_two_processes_of_one_router_add_up():
     config = build_config()
     estimator, registry = DemandEstimator(config), RouterRegistry(config)

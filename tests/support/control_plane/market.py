@@ -257,5 +257,8 @@ class MarketClient:
     async def terminate_machine(self, machine_id):
         return await self._call("terminate", self._market.terminate_machine, machine_id)
 
+    async def close(self):
+        pass
+
     async def _call(self, kind, function, *arguments):
         return await self._controller.send_call(self._region, kind, UnknownOutcomeError, function, *arguments)

@@ -17,6 +17,7 @@ from spotmesh.config.service import RegionConfig, ReplicaConfig, ServiceConfig
 from spotmesh.config.store import SqliteConfig
 from spotmesh.controller.leader.leadership import Candidate
 from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.reconfiguration import Reconfigurer
 from spotmesh.controller.state.keys import SUMMARY_KEY
 from spotmesh.controller.state.settings import store_change
 from spotmesh.controller.status.builder import build_status
@@ -26,7 +27,7 @@ from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot
 from spotmesh.protocol.status import SettingsChange
 from spotmesh.providers.base import ProviderError
 from tests.support.control_plane.checker import InvariantChecker
-from tests.support.control_plane.loop import Process, SimulatedLoop
+from tests.support.control_plane.loop import CURRENT_PROCESS, Process, SimulatedLoop
 from tests.support.control_plane.market import FakeMarket
 from tests.support.control_plane.store import FakeStore, StoreClient
 
@@ -77,7 +78,11 @@ class SimulatedController(Process):
         )
         rng = random.Random(world.rng.getrandbits(64))
         self.candidate = Candidate(name, self.observer, self.store, rng, self._fetch_peer_statuses)
-        self._tasks = [self.start_task(self.observer.run()), self.start_task(self.candidate.run())]
+        self.reconfigurer = Reconfigurer(self.observer, providers, self.candidate.run)
+        self._tasks = [
+            self.start_task(self.observer.run()),
+            self.start_task(self.reconfigurer.run_candidate()),
+        ]
 
     @property
     def is_running(self):
@@ -165,6 +170,7 @@ class World:
         # The service has run before. On an empty store, the first launch may wait for listings.
         self.store.values[SUMMARY_KEY] = b"{}"
         self.markets = {region: create_market(self, region) for region in config.regions}
+        self._create_market = create_market
         self.controllers = {}
         self.admin_token = "admin token"
         self.cluster_token = b"cluster token"
@@ -199,6 +205,28 @@ class World:
         for controller in self.controllers.values():
             if controller.is_alive:
                 controller.crash(after_s)
+
+    def apply_config(self, **config_changes):
+        """Do what `spotmesh apply` does in each controller. Raise ConfigError if one rejects the change."""
+        config = replace(self.config, **config_changes)
+        self.markets |= {
+            name: self._create_market(self, name) for name in config.regions - self.markets.keys()
+        }
+        controllers = [item for item in self.controllers.values() if item.is_alive]
+
+        async def create_providers(_):
+            return {name: self.markets[name].create_client(CURRENT_PROCESS.get()) for name in config.regions}
+
+        with mock.patch("spotmesh.controller.reconfiguration.create_providers", create_providers):
+            for method in (Reconfigurer.check_config, Reconfigurer.adopt_config):
+                tasks = [
+                    self.loop.create_task(method(item.reconfigurer, config), context=item.context.copy())
+                    for item in controllers
+                ]
+                self.run_until(lambda tasks=tasks: all(task.done() for task in tasks), 30)
+                for error in list(filter(None, (task.exception() for task in tasks))):
+                    raise error
+                self.config = config
 
     def run_for(self, duration_s):
         end_time = self.now + duration_s

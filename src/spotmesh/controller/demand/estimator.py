@@ -7,7 +7,7 @@ attempts. The estimate never falls because a router or its clients cannot be obs
 import itertools
 import math
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass, field
 
 import msgspec
@@ -208,13 +208,14 @@ class DemandEstimator:
         stream_slowdown: float = 1.0,
         open_request_count: int = 0,
         has_silent_replicas: bool = False,
+        stopped_names: Set[str] = frozenset(),
     ) -> None:
         """Recompute demand and requests_per_s. Call it about once a second.
 
         `stream_slowdown` is the result of compute_stream_slowdown(). `open_request_count` is the count of the
-        replicas that report.
+        replicas that report. `stopped_names` are the routers whose hosts refuse connections.
         """
-        self._compare_request_counts(now, open_request_count, has_silent_replicas)
+        self._compare_request_counts(now, open_request_count, has_silent_replicas, stopped_names)
         self._update_demand(now, stream_slowdown)
         live = [window for window in self._routers.values() if now - window.reported_at <= ROUTER_TIMEOUT_S]
         if _are_clients_blocked([window.reports[-1][0] for window in live]):
@@ -227,16 +228,25 @@ class DemandEstimator:
             self.demand = max(self.demand, self._complete_demand or inherited, key=_get_stream_count)
         self.requests_per_s = self._sum_windows(live).get_unique_rate()
 
-    def _compare_request_counts(self, now: float, open_request_count: int, has_silent_replicas: bool) -> None:
+    def _compare_request_counts(
+        self, now: float, open_request_count: int, has_silent_replicas: bool, stopped_names: Set[str]
+    ) -> None:
         """A silent router may still serve clients, as it does when only its link has failed."""
         reports = [window.reports[-1][0] for window in self._group_windows(now)[0]]
-        if self._router_names | self._reported_names <= {report.router_name for report in reports}:
+        silent_names = (self._router_names | self._reported_names) - {item.router_name for item in reports}
+        if not silent_names:
             self._unreported_counts.clear()
             self._partial_counts.clear()
         else:
             reported_count = sum(item.open_stream_count + item.flex_open_stream_count for item in reports)
-            # Three standard deviations of the mean difference between two Poisson counts.
-            noise_count = 3 * math.sqrt(2 * reported_count / COMPARISON_LENGTH)
+            # Three standard deviations of the mean difference between two Poisson counts. A sample of 0
+            # does not show that their mean is 0.
+            noise_count = 3 * math.sqrt(2 * max(reported_count, 1) / COMPARISON_LENGTH)
+            if silent_names <= stopped_names:
+                # Only a firewall could hide such a router, so the bound must hold for periodic requests too:
+                # each admitted one may have been open at the replica's sample, and not at the router's.
+                admitted_count = sum(item.admitted_count + item.flex_admitted_count for item in reports)
+                noise_count = max(noise_count, admitted_count)
             margin_count = UNREPORTED_SHARE * reported_count + noise_count
             self._unreported_counts.append(open_request_count - reported_count - margin_count)
             self._partial_counts.append(has_silent_replicas)

@@ -24,10 +24,11 @@ from spotmesh.controller.state.settings import restore_settings
 from spotmesh.controller.state.table import SlotTable
 from spotmesh.policy.base import MarketEvent, Overflow, Plan, Policy
 from spotmesh.policy.budget import get_affordable_share
+from spotmesh.policy.state import merge_states
 from spotmesh.protocol.geography_demand import GEOGRAPHY_DEMAND_KEY
 from spotmesh.protocol.overflow_share import OVERFLOW_SHARE_KEY, encode_overflow_share
 from spotmesh.protocol.status import DecisionAction
-from spotmesh.store.base import Compare, Store, StoreUnavailableError, read_value
+from spotmesh.store.base import Compare, Store, StoreUnavailableError, get_prefix_end, read_value
 
 MIN_PASS_INTERVAL_S = 0.05
 MAX_PASS_INTERVAL_S = 1.0
@@ -153,7 +154,9 @@ class Term:
             try:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._table.load())
-                    policy_state = tasks.create_task(read_value(self._store, self._policy_key))
+                    policy_states = tasks.create_task(
+                        self._store.read_range(POLICY_KEY_PREFIX, get_prefix_end(POLICY_KEY_PREFIX))
+                    )
                     summary = tasks.create_task(read_value(self._store, SUMMARY_KEY))
                     settings = tasks.create_task(restore_settings(self._store, mirror.settings))
             except* StoreUnavailableError as errors:
@@ -162,7 +165,10 @@ class Term:
                 break
             await asyncio.sleep(LOAD_RETRY_INTERVAL_S)
         mirror.apply_settings(settings.result())
-        if (state := policy_state.result()) is not None:
+        values = {
+            item.key.removeprefix(POLICY_KEY_PREFIX): item.value for item in policy_states.result().entries
+        }
+        if (state := merge_states(values, self._observer.config.policy.name)) is not None:
             self._policy.restore_state(state)
         if summary.result() is None:
             # The store is empty, so a peer may have the only copy of a confirmed command.

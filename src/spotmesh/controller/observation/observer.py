@@ -65,7 +65,7 @@ class Observer:
         self.overflow = OverflowMonitor(config)
         self.markets: dict[str, Market] = {}
         self._set_providers(providers)
-        self._market_replacements: asyncio.Queue[Mapping[str, CloudProvider]] = asyncio.Queue()
+        self._market_replacements: asyncio.Queue[None] = asyncio.Queue()
         self.is_config_current: Callable[[], bool] = lambda: True
         self.region_losses = RegionLosses(self.registry, self.routers, self.markets)
         self.authenticator = ReportAuthenticator(
@@ -88,7 +88,9 @@ class Observer:
         self.config = config
         self.estimator.set_config(config)
         if providers is not None:
-            self._market_replacements.put_nowait(providers)
+            # No await may separate config from its markets, because the status reads both.
+            self._set_providers(providers)
+            self._market_replacements.put_nowait(None)
             await self._market_replacements.join()
 
     @property
@@ -267,10 +269,9 @@ class Observer:
                 tasks = [group.create_task(market.run()) for market in self.markets.values()]
                 for region, source in self._price_sources.items():
                     tasks.append(group.create_task(self.price_feeds[region].run(source)))
-                providers = await self._market_replacements.get()
+                await self._market_replacements.get()
                 for task in tasks:
                     task.cancel()
-            self._set_providers(providers)
             self._market_replacements.task_done()
 
     async def run(self) -> None:
@@ -283,7 +284,10 @@ class Observer:
                 self._observing_since, self._updated_at = self.get_observation_start(), self.get_time()
                 self.estimator.inherit_forecast(self.mirror.summary.needed_replicas)
                 self.estimator.update(
-                    self.get_time(), self._compute_stream_slowdown(), *self._count_open_requests()
+                    self.get_time(),
+                    self._compute_stream_slowdown(),
+                    *self._count_open_requests(),
+                    self.routers.stopped_names,
                 )
                 self._update_reachability()
                 self.overflow.update_limit(self.routers.list_latest_reports(self.get_time()), self.get_time())
