@@ -22,6 +22,7 @@ from spotmesh.protocol.status import (
     OperatorSettings,
     RegionStatus,
     ResidentStatus,
+    RevisionTraffic,
     RouterStatus,
     ServiceStatus,
     SupplyStatus,
@@ -101,7 +102,7 @@ expect.set_options(timeout=30_000)
 async def controller(tmp_path):
     (tmp_path / "token").write_text(TOKEN)
     controller = SimpleNamespace(address=reserve_address(), status=STATUS)
-    history = StatusHistory()
+    history = controller.history = StatusHistory()
     for age_s in (4000, 3000, 2000, 1998, 1996, 2, 0):
         health = "degraded" if age_s == 2000 else "healthy"
         history.add_status(msgspec.structs.replace(STATUS, time=time.time() - age_s, health=health))
@@ -182,7 +183,7 @@ async def test_merged_decision_shows_its_first_and_last_time(controller):
     decision = Decision(3661, "refused", "stockout", Offering("east", "a", "spot"), 5, 3723)
     controller.status = msgspec.structs.replace(STATUS, decisions=[decision])
     async with open_dashboard(controller, timezone_id="Asia/Tokyo") as page:
-        await expect(page.locator("#decisions li")).to_have_text(re.compile("1:01:01.* until 0?1:02:03"))
+        await expect(page.locator("#decisions li")).to_have_text(re.compile("^0?1:02:03.* since 0?1:01:01"))
 
 
 @pytest.mark.external
@@ -254,9 +255,10 @@ async def test_redraw_keeps_the_selection_the_focus_and_the_scrolled_row(control
         await (row := page.get_by_text("number 20")).scroll_into_view_if_needed()
         await page.locator("#alerts a").focus()
         await page.evaluate("getSelection().selectAllChildren(document.querySelector('#routers td.number'))")
+        routers = STATUS.routers | {"first": RouterStatus(region="east", state="ready")}
         position = await row.bounding_box()
         controller.status = msgspec.structs.replace(
-            controller.status, decisions=[*decisions, Decision(99, "lead", "newest")], routers={}
+            controller.status, decisions=[*decisions, Decision(99, "lead", "newest")], routers=routers
         )
         await expect(page.locator("#decisions li").first).to_contain_text("newest")
         assert (await row.bounding_box())["y"] == pytest.approx(position["y"], abs=1)
@@ -311,3 +313,73 @@ async def test_page_shows_a_canary_and_no_rollout(controller):
     async with open_dashboard(controller) as page:
         await expect(page.locator("body")).to_contain_text("Canary 2 gets 7% of the conversations")
         await expect(page.locator("body")).not_to_contain_text("Rolling out")
+
+
+@pytest.mark.external
+@pytest.mark.parametrize("selector", ["#regions td", "body"])
+async def test_selected_text_does_not_stop_the_figures(controller, selector):
+    async with open_dashboard(controller) as page:
+        await expect(page.locator("#regions .badge")).to_have_count(2)
+        await page.locator(selector).first.evaluate("(node) => getSelection().selectAllChildren(node)")
+        region = msgspec.structs.replace(REGION, ready_replicas=0, is_cordoned=False)
+        controller.status = msgspec.structs.replace(STATUS, ready_replicas=0, regions={"east": region})
+        await expect(page.locator("#regions td.number").first).to_have_text("0")
+        await expect(page.locator("#regions .badge")).to_have_text(["backoff"])
+        await expect(page.locator("#ready")).to_have_text("0")
+        assert "east" in await page.evaluate("getSelection().toString()")
+
+
+@pytest.mark.external
+@pytest.mark.parametrize(
+    ("group", "expected_ids"),
+    [
+        ("replicas", ["ready", "load"]),
+        ("slots", ["cost", "savings"]),
+        ("traffic", ["load", "ttft", "refusals", "cache"]),
+    ],
+)
+async def test_unknown_figure_is_not_shown_as_a_number(controller, group, expected_ids):
+    controller.status = msgspec.structs.replace(EMPTY_STATUS, unknown_figures=[group])
+    async with open_dashboard(controller) as page:
+        await expect(page.locator("#health")).to_have_text("degraded")
+        tiles = page.locator(".figures p", has_text="unknown")
+        assert await tiles.evaluate_all("(nodes) => nodes.map((node) => node.id)") == expected_ids
+        await expect(page.locator(".figures p.unknown.missed")).to_have_count(0)
+
+
+@pytest.mark.external
+async def test_charts_have_a_gap_where_nothing_is_known(controller):
+    cut_off = msgspec.structs.replace(EMPTY_STATUS, unknown_figures=["replicas", "traffic"])
+    start_time = time.time()
+    for offset_s, status in [(2, cut_off), (4, cut_off), (6, STATUS), (8, cut_off), (90, cut_off)]:
+        controller.history.add_status(msgspec.structs.replace(status, time=start_time + offset_s))
+    async with open_dashboard(controller) as page:
+        await expect(page.locator("#errors-chart rect.degraded")).to_have_count(4)
+        for selector in ("#replicas-chart polyline.ready", "#errors-chart polyline.refused"):
+            lines = await page.locator(selector).all()
+            assert [len((await line.get_attribute("points")).split()) for line in lines] == [1, 3, 2, 1]
+
+
+@pytest.mark.external
+@pytest.mark.parametrize("width", [360, 1280])
+async def test_page_shows_the_canary_the_cordon_and_a_long_cost(controller, width):
+    by_revision = {"1": RevisionTraffic(19), "2": RevisionTraffic(0.5, 0.5, 0.2, 0.3, 0.8)}
+    controller.status = msgspec.structs.replace(
+        STATUS,
+        settings=OperatorSettings(canary=Canary("2", 0.05), cordoned_regions=("east",)),
+        traffic=msgspec.structs.replace(TRAFFIC, by_revision=by_revision),
+        ready_replicas_by_revision={"1": 5, "2": 2},
+        cost=CostStatus(hourly_cost=130_000, max_hourly_cost=400),
+        regions={"east": msgspec.structs.replace(REGION, reserved_replicas=2)},
+        ttft_target_s=1.25,
+    )
+    async with open_dashboard(controller, viewport={"width": width, "height": 800}) as page:
+        await expect(page.locator("#revisions tbody tr").last.locator("td")).to_have_text(
+            ["2", "2", "5.0%", "0.5", "0.5", "0.2", "≈0.30 s", "≈0.80 s"]
+        )
+        await expect(page.locator("#regions td.number")).to_have_text(["5", "6", "1", "2", "1,234", "15.00"])
+        await expect(page.locator("#alerts")).to_contain_text("Cordoned: east")
+        await expect(page.locator("#cost-detail")).to_contain_text("limit 400.00")
+        await expect(page.locator("#ttft-detail")).to_contain_text("target 1.25 s")
+        assert await page.locator("#cost").evaluate("(node) => node.scrollWidth <= node.clientWidth")
+        assert await page.evaluate("document.documentElement.scrollWidth") == width

@@ -9,7 +9,7 @@ from rich.table import Table
 from spotmesh.cli.revision_table import build_revision_table, describe_revisions
 from spotmesh.cli.supply_table import build_supply_table
 from spotmesh.protocol.slots import SlotState, describe_pool, get_capacity_source
-from spotmesh.protocol.status import Decision, RegionStatus, ServiceStatus, TrafficStatus
+from spotmesh.protocol.status import Decision, FigureGroup, RegionStatus, ServiceStatus, TrafficStatus
 from spotmesh.protocol.traffic import describe_causes
 
 MAX_SHOWN_DECISIONS = 15
@@ -44,14 +44,19 @@ def print_status(status: ServiceStatus) -> None:
         console.print("", _build_decision_table(status.decisions[-MAX_SHOWN_DECISIONS:]))
 
 
+def _qualify_figure(status: ServiceStatus, group: FigureGroup, text: str) -> str:
+    return f"unknown; those that report show {text}" if group in status.unknown_figures else text
+
+
 def _build_overview(status: ServiceStatus) -> Table:
     table = Table.grid(padding=(0, 2))
     source = "router" if status.source == "routers" else status.source
     table.add_row("Leader", f"{status.leader or 'none'} (answered by {source} {status.source_name})")
+    ready = f"{status.ready_replicas} replicas in {status.ready_regions} regions"
     table.add_row(
         "Ready",
-        f"{status.ready_replicas} replicas in {status.ready_regions} regions "
-        f"(floor {status.min_ready_replicas} in {status.min_regions}, cap {status.max_replicas})",
+        _qualify_figure(status, "replicas", ready)
+        + f" (floor {status.min_ready_replicas} in {status.min_regions}, cap {status.max_replicas})",
     )
     if status.source == "routers":
         return table
@@ -64,20 +69,20 @@ def _build_overview(status: ServiceStatus) -> Table:
     offered = (
         "not yet measured" if traffic.offered_streams is None else f"{traffic.offered_streams:,.0f} streams"
     )
-    table.add_row(
-        "Demand", f"{offered} (capacity {traffic.capacity_streams:,}, open {traffic.open_streams:,})"
-    )
+    capacity = "unknown" if "replicas" in status.unknown_figures else f"{traffic.capacity_streams:,}"
+    demand = f"{offered} (capacity {capacity}, open {traffic.open_streams:,})"
+    table.add_row("Demand", _qualify_figure(status, "traffic", demand))
     for limit, resident in status.residency.items():
         table.add_row(
             "Residency",
             f"{resident.offered_streams:,.0f} streams must stay in {limit} "
             f"(capacity {resident.capacity_streams:,})",
         )
-    table.add_row(
-        "Requests",
+    requests = (
         f"{traffic.requests_per_s:,.1f}/s; with retries {traffic.attempts_per_s:,.1f} attempts/s, "
-        f"{traffic.refused_share:.1%} refused",
+        f"{traffic.refused_share:.1%} refused"
     )
+    table.add_row("Requests", _qualify_figure(status, "traffic", requests))
     for label, rates in (("Refusals", traffic.refusals_by_cause), ("Failures", traffic.failures_by_cause)):
         if rates:
             table.add_row(label, describe_causes(rates))
@@ -93,7 +98,8 @@ def _build_overview(status: ServiceStatus) -> Table:
         )
     ratio = "" if cost.savings is None else f" ({1 - cost.savings:.0%} of on-demand without spares)"
     limit = "" if cost.max_hourly_cost is None else f", limit {cost.max_hourly_cost:,.2f}"
-    table.add_row("Cost", f"{cost.hourly_cost:,.2f} per hour{ratio}{limit}")
+    bill = "unknown" if "slots" in status.unknown_figures else f"{cost.hourly_cost:,.2f} per hour{ratio}"
+    table.add_row("Cost", bill + limit)
     age_s = cost.price_age_s
     table.add_row("Prices", "as configured" if age_s is None else f"from providers, up to {age_s:,.0f} s old")
     table.add_row("Revision", describe_revisions(status))
@@ -103,14 +109,15 @@ def _build_overview(status: ServiceStatus) -> Table:
 def _build_region_table(status: ServiceStatus) -> Table:
     states = typing.get_args(SlotState)
     table = Table("region", box=None, pad_edge=False)
-    for heading in (*states, "spot", "on-demand", "cost/h"):
+    for heading in (*states, "spot", "on-demand", "reserved", "cost/h"):
         table.add_column(heading, justify="right")
     table.add_column("notes")
     for name, region in status.regions.items():
         counts = [
             *(region.replicas.get(state, 0) for state in states),
             region.spot_replicas,
-            region.on_demand_replicas,
+            region.on_demand_replicas - region.reserved_replicas,
+            region.reserved_replicas,
         ]
         table.add_row(name, *map(str, counts), f"{region.hourly_cost:,.2f}", _describe_region(region))
     return table

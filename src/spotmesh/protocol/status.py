@@ -10,6 +10,8 @@ from spotmesh.protocol.slots import Offering, SlotState
 
 Health = Literal["healthy", "degraded"]
 StatusSource = Literal["leader", "standby", "routers", "none"]
+FigureGroup = Literal["replicas", "slots", "traffic"]
+"""`replicas`: the ready ones and their capacity. `slots`: the counts of slot records, and the cost."""
 LaunchMode = Literal["running", "paused", "teardown"]
 DecisionAction = Literal[
     "launch", "refused", "preempted", "failed", "retire", "terminate", "adopt", "lead", "operator"
@@ -67,6 +69,7 @@ class RegionStatus(msgspec.Struct, frozen=True, kw_only=True):
     spot_replicas: int
     on_demand_replicas: int
     """Those in reservations included."""
+    reserved_replicas: int = 0
     replicas_under_notice: int
     """Open slot records, in any state."""
     ready_replicas_under_notice: int = 0
@@ -213,5 +216,7 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Where each controller serves the dashboard."""
     has_unreported_requests: bool = False
     """Whether the replicas serve more requests than the reporting routers account for."""
+    unknown_figures: list[FigureGroup] = []
+    """These groups count only what the source reaches, so a 0 in them is no measurement."""
     silent_controllers: list[str] = []
     """The controllers that did not answer, if they might know more than this status shows."""

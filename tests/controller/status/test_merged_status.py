@@ -13,6 +13,7 @@ from spotmesh.config.router import RouterConfig
 from spotmesh.config.security import SecurityConfig
 from spotmesh.controller.admin import client
 from spotmesh.controller.admin.api import create_routes
+from spotmesh.controller.admin.metrics import collect_metrics
 from spotmesh.controller.admin.status_merger import StatusMerger
 from spotmesh.controller.status.history import StatusHistory
 from spotmesh.protocol.status import RouterStatus, ServiceStatus, TrafficStatus
@@ -142,3 +143,43 @@ def test_controller_that_is_cut_off_from_the_leader_too_names_it(world):
     world.run_for(5)
     for status in fetch_statuses(world, None, [standby]):
         assert (status.health, status.silent_controllers) == ("degraded", [world.leader.name])
+
+
+def test_traffic_is_unknown_only_beside_a_router_that_may_have_clients(world):
+    for handler, expected_groups in [(reset_connection, ["traffic"]), (serve_far_router, []), (None, [])]:
+        assert [status.unknown_figures for status in fetch_statuses(world, handler)] == [expected_groups] * 3
+
+
+@pytest.mark.parametrize("peers", [{"agents"}, {"agents", "routers", "store"}])
+def test_controllers_that_are_cut_off_do_not_report_0_ready_replicas(world, peers):
+    for controller in world.controllers.values():
+        controller.unreachable_peers |= peers
+    world.run_for(6)
+    history = StatusHistory()
+    for status in fetch_statuses(world, reset_connection):
+        assert "replicas" in status.unknown_figures
+        assert status.reasons[0].startswith("the floor cannot be confirmed")
+        assert not any(
+            item.startswith(("no router can serve", "no replica is ready")) for item in status.reasons
+        )
+        history.add_status(status)
+    assert all("replicas" in sample.unknown_figures for sample in history.list_samples(0))
+    metrics = collect_metrics(controller.get_status(), None, controller.candidate.counters, True)
+    assert "spotmesh_controller_ready_replicas" not in [metric.name for metric in metrics]
+
+
+def test_lost_fleet_counts_as_0_once_a_router_confirms_it(world):
+    world.change_settings(mode="paused")
+    for market in world.markets.values():
+        for machine in market.machines:
+            machine.is_silent = True
+            market.end_machine(machine, "crashed")
+    world.run_for(4)
+    for status in fetch_statuses(world, None):
+        assert (status.unknown_figures, status.reasons) == ([], ["no replica is ready"])
+
+
+def test_cost_is_unknown_while_the_figures_come_from_a_router(world):
+    body = msgspec.json.encode(REFUSING_ROUTER)
+    status = client.merge_statuses([client._convert_router_status(world.config, "far", body)], {}, set())
+    assert status.unknown_figures == ["slots"]

@@ -210,6 +210,7 @@ def _create_empty_status(config: ServiceConfig, reasons: list[str]) -> ServiceSt
         min_ready_replicas=config.min_ready_replicas,
         min_regions=config.min_regions,
         max_replicas=config.max_replicas,
+        unknown_figures=["replicas", "slots", "traffic"],
     )
 
 
@@ -223,6 +224,7 @@ def _convert_router_status(config: ServiceConfig, name: str, body: bytes) -> Ser
         ready_replicas=status.ready_replicas,
         ready_regions=status.ready_regions,
         routers={name: status.router},
+        unknown_figures=["slots"],
         traffic=msgspec.structs.replace(
             status.router.traffic,
             capacity_streams=status.capacity_streams or status.ready_replicas * config.replica.rated_streams,

@@ -11,6 +11,11 @@ from spotmesh.protocol.slots import SlotState
 from spotmesh.protocol.status import DecisionAction, Health, ServiceStatus
 
 PREFIX = "spotmesh_controller_"
+GAUGE_NAMES_BY_GROUP = {
+    "replicas": ("ready_replicas", "ready_regions", "capacity_streams"),
+    "slots": ("hourly_cost",),
+}
+"""Omitted while the group is in ServiceStatus.unknown_figures."""
 
 
 def collect_metrics(
@@ -40,8 +45,9 @@ def collect_metrics(
             status.cost.on_demand_hourly_cost,
         ),
     }
+    unknown_names = {name for group in status.unknown_figures for name in GAUGE_NAMES_BY_GROUP.get(group, ())}
     for name, (documentation, value) in gauges.items():
-        if value is not None:
+        if value is not None and name not in unknown_names:
             yield GaugeMetricFamily(PREFIX + name, documentation, value=float(value))
 
     supplies = {(item.source, item.machine_type): item for item in status.cost.supplies}

@@ -18,7 +18,7 @@ from spotmesh.controller.status.diagnosis import list_reasons, list_traffic_warn
 from spotmesh.controller.status.rated_figures import list_figure_warnings
 from spotmesh.controller.status.residency import build_resident_statuses
 from spotmesh.protocol.slots import SlotRecord
-from spotmesh.protocol.status import Health, RegionStatus, ServiceStatus
+from spotmesh.protocol.status import FigureGroup, Health, RegionStatus, ServiceStatus
 from spotmesh.providers.base import Machine
 from spotmesh.runtime.admin import get_admin_url
 
@@ -90,6 +90,7 @@ def build_status(
         },
         has_unreported_requests=observer.estimator.has_unreported_requests
         and observer.estimator.is_comparison_complete,
+        unknown_figures=_list_unknown_figures(observer, regions, ready_counts.total()),
     )
     reasons = list_reasons(status)
     warnings = [
@@ -106,6 +107,20 @@ def build_status(
         )
     health: Health = "degraded" if reasons else "healthy"
     return msgspec.structs.replace(status, health=health, reasons=reasons, warnings=warnings)
+
+
+def _list_unknown_figures(
+    observer: Observer, regions: dict[str, RegionStatus], ready_count: int
+) -> list[FigureGroup]:
+    """If most agents are silent, only the routers can tell a lost fleet from a controller that is cut off."""
+    mirror, now, agent_count = observer.mirror, observer.get_time(), observer.count_reporting_agents()
+    groups: list[FigureGroup] = [] if mirror.is_current or mirror.records else ["slots"]
+    silent_count = sum(region.silent_replicas for region in regions.values())
+    if silent_count > agent_count or (groups and not agent_count):
+        has_router = bool(observer.routers.list_latest_reports(now))
+        if not has_router or observer.routers.count_reached_replicas(now) > ready_count:
+            groups.append("replicas")
+    return groups
 
 
 def _build_region_status(
@@ -128,6 +143,9 @@ def _build_region_status(
         silent_replicas=sum(record.state == "ready" for record in records) - len(loaded_agents),
         spot_replicas=billed_counts["spot"],
         on_demand_replicas=billed_counts["on-demand"],
+        reserved_replicas=sum(
+            bool(record.machine_id and record.offering.reservation_id) for record in records
+        ),
         replicas_under_notice=sum(record.notice_deadline is not None for record in records),
         ready_replicas_under_notice=sum(
             agent.is_ready(now) and agent.report.notice_remaining_s is not None for agent in loaded_agents

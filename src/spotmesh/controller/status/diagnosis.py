@@ -14,10 +14,24 @@ from spotmesh.protocol.traffic import (
 )
 
 MAX_NAME_COUNT = 5
+NO_ROUTER_REASON = "no router can serve"
 
 
 def list_reasons(status: ServiceStatus) -> list[str]:
     return list_floor_reasons(status) + list_traffic_reasons(status)
+
+
+def list_known_reasons(status: ServiceStatus) -> list[str]:
+    """Return status.reasons, with those reworded that rest on status.unknown_figures."""
+    reasons = status.reasons
+    if "traffic" in status.unknown_figures:
+        reasons = [
+            item.replace(NO_ROUTER_REASON, f"as far as is known, {NO_ROUTER_REASON}") for item in reasons
+        ]
+    if "replicas" in status.unknown_figures and (floor_reasons := list_floor_reasons(status)):
+        reason = f"the floor cannot be confirmed, because most replicas do not report to {status.source_name}"
+        reasons = [reason, *(item for item in reasons if item not in floor_reasons)]
+    return reasons
 
 
 def list_floor_reasons(status: ServiceStatus) -> list[str]:
@@ -37,7 +51,7 @@ def list_floor_reasons(status: ServiceStatus) -> list[str]:
 def list_traffic_reasons(status: ServiceStatus) -> list[str]:
     reasons = []
     if not _has_ready_router(status):
-        reasons.append("; ".join(["no router can serve", *_describe_unready_routers(status.routers)]))
+        reasons.append("; ".join([NO_ROUTER_REASON, *_describe_unready_routers(status.routers)]))
     ledger_errors = {name: router.ledger_error for name, router in status.routers.items()}
     for error, names in _group_names(ledger_errors).items():
         reasons.append(f"requests with an ID cannot complete on {_name_routers(names)}; the ledger: {error}")

@@ -12,7 +12,7 @@ import msgspec
 
 from spotmesh.controller.observation.observer import CONNECT_PERIOD_S, Observer
 from spotmesh.controller.state.keys import HISTORY_KEY_PREFIX, decode_value
-from spotmesh.protocol.status import ServiceStatus
+from spotmesh.protocol.status import FigureGroup, ServiceStatus
 from spotmesh.store.base import Put, Store, StoreUnavailableError, get_prefix_end
 
 SAMPLE_INTERVAL_S = 2.0
@@ -36,6 +36,7 @@ class Sample(msgspec.Struct, frozen=True, gc=False):
     ttft_p99_s: float | None
     ttft_target_s: float | None
     is_degraded: bool = False
+    unknown_figures: tuple[FigureGroup, ...] = ()
 
 
 class _Chunk(msgspec.Struct, frozen=True):
@@ -107,10 +108,11 @@ def _create_sample(status: ServiceStatus) -> Sample:
         ready_replicas=status.ready_replicas,
         starting_replicas=status.replicas.get("launching", 0) + status.replicas.get("loading", 0),
         replicas_under_notice=sum(region.replicas_under_notice for region in regions),
-        on_demand_replicas=sum(region.on_demand_replicas for region in regions),
+        on_demand_replicas=sum(region.on_demand_replicas - region.reserved_replicas for region in regions),
         refusals_per_s=traffic.refusals_per_s,
         failures_per_s=sum(traffic.failures_by_cause.values()),
         ttft_p99_s=traffic.ttft_p99_s,
         ttft_target_s=status.ttft_target_s,
         is_degraded=status.health == "degraded",
+        unknown_figures=tuple(status.unknown_figures),
     )

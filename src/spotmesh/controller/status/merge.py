@@ -5,7 +5,11 @@ from collections.abc import Mapping, Set
 import msgspec
 
 from spotmesh.config.router import RouterConfig
-from spotmesh.controller.status.diagnosis import list_traffic_reasons, list_unaccounted_reasons
+from spotmesh.controller.status.diagnosis import (
+    list_known_reasons,
+    list_traffic_reasons,
+    list_unaccounted_reasons,
+)
 from spotmesh.protocol.status import RouterStatus, ServiceStatus
 from spotmesh.protocol.traffic import add_traffic
 
@@ -35,7 +39,11 @@ def merge_statuses(
     status = msgspec.structs.replace(status, routers=status.routers | silent_routers)
     # A router that has just started answers before it has a report.
     answered_names = {reply.source_name for reply in replies if reply.source == "routers"}
-    reasons = list_unaccounted_reasons(status, silent_routers.keys() - stopped_names - answered_names)
+    unknown_names = silent_routers.keys() - stopped_names - answered_names
+    reasons = list_unaccounted_reasons(status, unknown_names)
+    if reasons:
+        status = msgspec.structs.replace(status, unknown_figures=[*status.unknown_figures, "traffic"])
+    status = msgspec.structs.replace(status, reasons=list_known_reasons(status))
     if not reasons:
         return status
     return msgspec.structs.replace(status, health="degraded", reasons=status.reasons + reasons)

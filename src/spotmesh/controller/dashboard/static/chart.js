@@ -1,10 +1,11 @@
 // A line chart over time.
 
-import { formatTime } from "./elements.js";
+import { formatTime, isUnknown } from "./elements.js";
 
 const MARGIN = { top: 8, right: 8, bottom: 20, left: 44 };
 const MIN_SPAN_S = 30;
-// Controllers sample every 2 s. Nothing is known of a longer gap, so no line crosses it.
+const SAMPLE_INTERVAL_S = 2;
+// Nothing is known of a longer gap between samples, so no line or band crosses it.
 const MAX_GAP_S = 10;
 const GRID_STEP_COUNT = 4;
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 2 });
@@ -23,16 +24,20 @@ function chooseGridStep(maxValue, resolution) {
   return steps.find((step) => step >= minStep);
 }
 
-function splitAtGaps(samples) {
+// Return the runs of adjacent samples that satisfy predicate.
+function listSegments(samples, predicate) {
   const segments = [];
   samples.forEach((sample, index) => {
-    if (!index || sample.time - samples[index - 1].time > MAX_GAP_S) segments.push([]);
+    if (!predicate(sample)) return;
+    const previous = samples[index - 1];
+    if (!previous || !predicate(previous) || sample.time - previous.time > MAX_GAP_S) segments.push([]);
     segments.at(-1).push(sample);
   });
   return segments;
 }
 
-// Each entry of series is {key, className, isFilled}. A sample whose value is null is skipped.
+// Each entry of series is {key, className, group, isFilled}. A sample whose value is null is skipped.
+// While its group is unknown, a value is partial: the line is dotted, and is omitted at 0.
 // Grid lines are at multiples of resolution.
 export function drawChart(svg, samples, series, resolution) {
   const { width, height } = svg.getBoundingClientRect();
@@ -56,23 +61,22 @@ export function drawChart(svg, samples, series, resolution) {
     shapes.push(createShape("text", { x: getX(time), y: height - 3, "text-anchor": anchor }, formatTime(time) + (index ? "" : " UTC")));
   });
   // The series lack the routers that nobody reached, so only this band may show their outage.
-  let bandStartX = null;
-  samples.forEach((sample, index) => {
-    if (!sample.is_degraded) return;
-    bandStartX ??= getX(Math.max(samples[Math.max(index - 1, 0)].time, sample.time - MAX_GAP_S));
-    if (samples[index + 1]?.is_degraded) return;
-    const size = { width: getX(sample.time) - bandStartX, height: bottom - MARGIN.top };
-    shapes.push(createShape("rect", { class: "degraded", x: bandStartX, y: MARGIN.top, ...size }));
-    bandStartX = null;
-  });
-  for (const { key, className, isFilled } of series) {
-    for (const segment of splitAtGaps(samples.filter((sample) => sample[key] !== null))) {
-      const points = segment.map((sample) => [getX(sample.time), getY(sample[key])]);
+  for (const segment of listSegments(samples, (sample) => sample.is_degraded)) {
+    const x = Math.max(getX(segment[0].time - SAMPLE_INTERVAL_S), MARGIN.left);
+    const size = { width: getX(segment.at(-1).time) - x, height: bottom - MARGIN.top };
+    shapes.push(createShape("rect", { class: "degraded", x, y: MARGIN.top, ...size }));
+  }
+  for (const { key, className, group, isFilled } of series) {
+    const getPoints = (segment) => segment.map((sample) => [getX(sample.time), getY(sample[key])]);
+    for (const points of listSegments(samples, (sample) => sample[key] !== null && !isUnknown(sample, group)).map(getPoints)) {
       if (isFilled) {
         const outline = [[points[0][0], bottom], ...points, [points.at(-1)[0], bottom]];
         shapes.push(createShape("polygon", { class: className, points: outline.join(" ") }));
       }
       shapes.push(createShape("polyline", { class: className, points: points.join(" ") }));
+    }
+    for (const points of listSegments(samples, (sample) => sample[key] > 0 && isUnknown(sample, group)).map(getPoints)) {
+      shapes.push(createShape("polyline", { class: `${className} partial`, points: points.join(" ") }));
     }
   }
   svg.replaceChildren(...shapes);

@@ -26,12 +26,29 @@ export function formatTime(unixSeconds) {
 // The value is interpolated within a histogram's bucket.
 export const formatTtft = (seconds) => (seconds === null ? "–" : `≈${seconds.toPrecision(seconds < 100 ? 2 : 3)}\u00a0s`);
 
-// Children that have not changed stay in the document, with their focus, selection and scroll position.
+function updateNode(node, source) {
+  if (node instanceof Text) {
+    node.data = source.data;
+    return;
+  }
+  for (const name of node.getAttributeNames()) if (!source.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of source.attributes) node.setAttribute(name, value);
+  updateChildren(node, [...source.childNodes]);
+}
+
+// Descendants that have not changed stay in the document, with their focus, selection and scroll position.
 export function updateChildren(parent, children) {
   const unused = [...parent.childNodes];
-  const nodes = children.map((child) => {
-    const index = unused.findIndex((node) => node.isEqualNode(child));
-    return index < 0 ? child : unused.splice(index, 1)[0];
+  const takeUnused = (predicate) => {
+    const index = unused.findIndex(predicate);
+    return index < 0 ? null : unused.splice(index, 1)[0];
+  };
+  const equalNodes = children.map((child) => takeUnused((node) => node.isEqualNode(child)));
+  const nodes = children.map((child, index) => {
+    if (equalNodes[index]) return equalNodes[index];
+    const node = takeUnused(({ nodeName }) => nodeName === child.nodeName);
+    if (node) updateNode(node, child);
+    return node ?? child;
   });
   for (const node of unused) node.remove();
   nodes.forEach((node, index) => {
@@ -39,12 +56,9 @@ export function updateChildren(parent, children) {
   });
 }
 
-// An element whose figures change every second is held while its text is selected.
-export function updateUnlessSelected(id, children) {
-  const selection = getSelection();
-  if (selection.isCollapsed || !selection.containsNode(getElement(id), true)) updateChildren(getElement(id), children);
-}
+export const setText = (id, text) => updateChildren(getElement(id), [new Text(text)]);
 
-export const setText = (id, text) => updateUnlessSelected(id, [new Text(text)]);
+// group is one of ServiceStatus.unknown_figures. source is a status or a sample of the history.
+export const isUnknown = (source, group) => source.unknown_figures.includes(group);
 
 export const isTtftMissed = (traffic, targetS) => targetS !== null && traffic.ttft_p99_s > targetS;

@@ -1,7 +1,7 @@
 // Polls GET /status and GET /history, and renders them.
 
 import { drawChart } from "./chart.js";
-import { createElement, formatNumber, formatPercent, formatTime, formatTtft, getElement, isTtftMissed, setText, updateChildren } from "./elements.js";
+import { createElement, formatNumber, formatPercent, formatTime, formatTtft, getElement, isTtftMissed, isUnknown, setText, updateChildren } from "./elements.js";
 import { renderTables } from "./tables.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -12,26 +12,26 @@ const CHARTS = [
     id: "streams-chart",
     resolution: 1,
     series: [
-      { key: "capacity_streams", className: "ready", isFilled: true },
-      { key: "offered_streams", className: "demand" },
+      { key: "capacity_streams", group: "replicas", className: "ready", isFilled: true },
+      { key: "offered_streams", group: "traffic", className: "demand" },
     ],
   },
   {
     id: "replicas-chart",
     resolution: 1,
     series: [
-      { key: "on_demand_replicas", className: "demand" },
-      { key: "starting_replicas", className: "loading" },
-      { key: "replicas_under_notice", className: "notice" },
-      { key: "ready_replicas", className: "ready", isFilled: true },
+      { key: "on_demand_replicas", group: "slots", className: "demand" },
+      { key: "starting_replicas", group: "slots", className: "loading" },
+      { key: "replicas_under_notice", group: "slots", className: "notice" },
+      { key: "ready_replicas", group: "replicas", className: "ready", isFilled: true },
     ],
   },
   {
     id: "errors-chart",
     resolution: 0.25,
     series: [
-      { key: "failures_per_s", className: "notice" },
-      { key: "refusals_per_s", className: "refused", isFilled: true },
+      { key: "failures_per_s", group: "traffic", className: "notice" },
+      { key: "refusals_per_s", group: "traffic", className: "refused", isFilled: true },
     ],
   },
   {
@@ -39,10 +39,20 @@ const CHARTS = [
     resolution: 0.05,
     series: [
       { key: "ttft_target_s", className: "target" },
-      { key: "ttft_p99_s", className: "demand" },
+      { key: "ttft_p99_s", group: "traffic", className: "demand" },
     ],
   },
 ];
+// By tile, the groups of ServiceStatus.unknown_figures that its figure depends on.
+const GROUPS_BY_TILE = {
+  ready: ["replicas"],
+  load: ["replicas", "traffic"],
+  ttft: ["traffic"],
+  refusals: ["traffic"],
+  cache: ["traffic"],
+  cost: ["slots"],
+  savings: ["slots"],
+};
 
 let samples = [];
 let otherControllers = [];
@@ -70,8 +80,10 @@ function renderHeader(status) {
   const { canary } = status.settings;
   if (canary) {
     const percentage = Number((100 * canary.traffic_share).toPrecision(3));
-    alerts.push(["operator", `Canary ${canary.revision} gets ${percentage}% of the conversations`]);
+    const condition = status.ready_replicas_by_revision[canary.revision] ? "" : ", once it is ready";
+    alerts.push(["operator", `Canary ${canary.revision} gets ${percentage}% of the conversations${condition}`]);
   }
+  if (status.settings.cordoned_regions.length) alerts.push(["operator", `Cordoned: ${status.settings.cordoned_regions.join(", ")}`]);
   if (revisions.some(([revision]) => revision !== status.revision && revision !== canary?.revision)) {
     const verb = status.settings.mode === "running" ? "Rolling out" : "Waiting for `spotmesh resume` to roll out";
     const counts = revisions.map(([revision, count]) => `${count} on ${revision}`).join(", ");
@@ -97,22 +109,30 @@ function renderFigures(status) {
   const residentDetails = Object.entries(status.residency ?? {}).map(
     ([limit, item]) => ` · only ${limit}: ${formatNumber(item.offered_streams)} of ${formatNumber(item.capacity_streams)}`,
   );
+  const formatFigure = (group, value) => (isUnknown(status, group) ? "unknown" : formatNumber(value));
+  const partialShare = isUnknown(status, "traffic") ? `${formatPercent(traffic.refused_share, 1)} ` : "";
+  const refusalDetail = `${partialShare}of ${formatNumber(traffic.attempts_per_s)} attempts/s${mainCause ? ` · ${mainCause}` : ""}${flexRefusals}`;
+  const costLimit = cost.max_hourly_cost === null ? "" : ` · limit ${formatNumber(cost.max_hourly_cost, 2)}`;
   const texts = {
     ready: formatNumber(status.ready_replicas),
     "ready-detail": `target ${formatNumber(status.target_replicas)} · floor ${status.min_ready_replicas}`,
     load: formatPercent(hasLoad ? traffic.offered_streams / traffic.capacity_streams : null),
-    "load-detail": `${formatNumber(traffic.offered_streams)} of ${formatNumber(traffic.capacity_streams)} streams${flexDetail}${residentDetails.join("")}`,
+    "load-detail": `${formatFigure("traffic", traffic.offered_streams)} of ${formatFigure("replicas", traffic.capacity_streams)} streams${flexDetail}${residentDetails.join("")}`,
     ttft: formatTtft(traffic.ttft_p99_s),
-    "ttft-detail": `${isLate ? "misses the " : ""}target ${formatNumber(status.ttft_target_s, 1, " s")}`,
+    "ttft-detail": `${isLate ? "misses the " : ""}target ${status.ttft_target_s ?? "–"}\u00a0s`,
     refusals: formatPercent(traffic.refused_share, 1),
-    "refusals-detail": `of ${formatNumber(traffic.attempts_per_s)} attempts/s${mainCause ? ` · ${mainCause}` : ""}${flexRefusals}${silentDetail}`,
+    "refusals-detail": partialShare && !traffic.reporting_routers ? "no router reports" : refusalDetail + silentDetail,
     cache: formatPercent(traffic.cache_hit_rate),
     cost: formatNumber(cost.hourly_cost, 2),
-    "cost-detail": `${formatNumber(cost.on_demand_hourly_cost, 2)} on-demand`,
+    "cost-detail": isUnknown(status, "slots") ? "" : `${formatNumber(cost.on_demand_hourly_cost, 2)} on-demand${costLimit}`,
     savings: formatPercent(cost.savings),
   };
+  for (const [id, groups] of Object.entries(GROUPS_BY_TILE)) {
+    if (getElement(id).classList.toggle("unknown", groups.some((group) => isUnknown(status, group)))) texts[id] = "unknown";
+    getElement(id).style.setProperty("--character-count", texts[id].length);
+  }
   for (const [id, text] of Object.entries(texts)) setText(id, text);
-  getElement("ready").classList.toggle("missed", status.ready_replicas < status.min_ready_replicas);
+  getElement("ready").classList.toggle("missed", status.ready_replicas < status.min_ready_replicas && !isUnknown(status, "replicas"));
   getElement("ttft").classList.toggle("missed", isLate);
   getElement("refusals").classList.toggle("missed", traffic.refused_share > 0);
 }

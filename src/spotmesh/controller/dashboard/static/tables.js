@@ -1,8 +1,9 @@
 // The routers, the supplies of capacity, the regions and the decisions.
 
-import { createElement, formatNumber, formatPercent, formatTime, formatTtft, isTtftMissed, setText, updateUnlessSelected } from "./elements.js";
+import { createElement, formatNumber, formatPercent, formatTime, formatTtft, getElement, isTtftMissed, isUnknown, setText, updateChildren } from "./elements.js";
 
 const MAX_REPLICA_MARKS = 400;
+const IDLE_REVISION_TRAFFIC = { answers_per_s: 0, failures_per_s: 0, resumes_per_s: 0, ttft_p50_s: null, ttft_p99_s: null };
 
 // Each entry of columns is [heading, className]. Each row has the content of one cell per column.
 function renderTable(id, columns, rows) {
@@ -12,7 +13,7 @@ function renderTable(id, columns, rows) {
     cell.dataset.label = columns[index][0];
     return cell;
   };
-  updateUnlessSelected(id, [
+  updateChildren(getElement(id), [
     createElement("thead", "", createElement("tr", "", ...headings)),
     createElement("tbody", "", ...rows.map((cells) => createElement("tr", "", ...cells.map(createCell)))),
   ]);
@@ -58,7 +59,9 @@ function createReplicaMarks(region) {
   return container;
 }
 
-function createRegionCells([name, region]) {
+const hasReservedMachines = (status) => Object.values(status.regions).some((region) => region.reserved_replicas);
+
+function createRegionCells(name, region, status) {
   const title = [name, createElement("small", "", region.cloud)];
   if (region.is_cordoned) title.push(createElement("span", "badge operator", "cordoned"));
   if (!region.is_api_reachable) title.push(createElement("span", "badge degraded", "API down"));
@@ -67,16 +70,23 @@ function createRegionCells([name, region]) {
     badge.title = region.unavailable_offerings.map((item) => `${item.zone} ${describeOffering(item)}`).join(", ");
     title.push(badge);
   }
-  const counts = [region.ready_replicas, region.spot_replicas, region.on_demand_replicas, region.stream_count];
-  const numbers = [...counts.map((count) => formatNumber(count)), formatNumber(region.hourly_cost, 2)];
+  const formatFigure = (group, ...value) => (isUnknown(status, group) ? "unknown" : formatNumber(...value));
+  const numbers = [
+    formatFigure("replicas", region.ready_replicas),
+    formatFigure("slots", region.spot_replicas),
+    formatFigure("slots", region.on_demand_replicas - region.reserved_replicas),
+    ...(hasReservedMachines(status) ? [formatFigure("slots", region.reserved_replicas)] : []),
+    formatFigure("replicas", region.stream_count),
+    formatFigure("slots", region.hourly_cost, 2),
+  ];
   return [title, createReplicaMarks(region), ...numbers];
 }
 
-function createSupplyCells(supply) {
+function createSupplyCells(supply, status) {
   return [
     [supply.source, createElement("small", "", supply.source === "overflow" ? "" : supply.machine_type || "default type")],
     formatNumber(supply.machine_count),
-    formatNumber(supply.ready_capacity, 1),
+    isUnknown(status, "replicas") ? "unknown" : formatNumber(supply.ready_capacity, 1),
     formatNumber(supply.hourly_cost, 2),
   ];
 }
@@ -88,18 +98,41 @@ function describeOffering(offering) {
 
 function createDecisionItem({ time, action, reason, offering, count, repeated_at: repeatedAt }) {
   const lastTime = formatTime(repeatedAt ?? time);
-  const period = lastTime === formatTime(time) ? "" : ` until ${lastTime}`;
+  const period = lastTime === formatTime(time) ? "" : ` since ${formatTime(time)}`;
   const subject = offering ? `${count} ${describeOffering(offering)} in ${offering.region}/${offering.zone}${period} · ` : "";
   return createElement(
     "li",
     "",
-    createElement("small", "", formatTime(time)),
+    createElement("small", "", lastTime),
     createElement("span", `badge ${action}`, action),
     createElement("span", "", subject, createElement("span", "muted", reason)),
   );
 }
 
+function renderRevisions(status) {
+  getElement("revisions-panel").hidden = !status.settings.canary;
+  const byRevision = status.traffic.by_revision;
+  const getRate = (traffic) => traffic.answers_per_s + traffic.failures_per_s;
+  const totalRate = Object.values(byRevision).reduce((sum, traffic) => sum + getRate(traffic), 0);
+  const createCells = (name) => {
+    const traffic = byRevision[name] ?? IDLE_REVISION_TRAFFIC;
+    return [
+      name,
+      formatNumber(status.ready_replicas_by_revision[name] ?? 0),
+      formatPercent(totalRate ? getRate(traffic) / totalRate : null, 1),
+      ...[traffic.answers_per_s, traffic.failures_per_s, traffic.resumes_per_s].map((rate) => formatNumber(rate, 1)),
+      ...[traffic.ttft_p50_s, traffic.ttft_p99_s].map(formatTtft),
+    ];
+  };
+  renderTable(
+    "revisions",
+    [["Revision", ""], ...createNumberColumns("Ready", "Share", "Answers/s", "Failures/s", "Resumes/s", "TTFT p50", "TTFT p99")],
+    Object.keys({ ...byRevision, ...status.replicas_by_revision }).sort().map(createCells),
+  );
+}
+
 export function renderTables(status) {
+  renderRevisions(status);
   renderTable(
     "routers",
     [["Router", ""], ...createNumberColumns("Streams", "Attempts/s", "Refused", "TTFT p99", "Cache"), ["Causes", "causes"]],
@@ -108,14 +141,16 @@ export function renderTables(status) {
   renderTable(
     "supplies",
     [["Source", ""], ...createNumberColumns("Machines", "Ready capacity", "Cost/h")],
-    status.cost.supplies.map(createSupplyCells),
+    status.cost.supplies.map((supply) => createSupplyCells(supply, status)),
   );
   const priceAgeS = status.cost.price_age_s;
   setText("price-age", priceAgeS === null ? "configured prices" : `providers' prices, up to ${formatNumber(priceAgeS, 0, " s")} old`);
   renderTable(
     "regions",
-    [["Region", ""], ["Replicas", ""], ...createNumberColumns("Ready", "Spot", "On-demand", "Streams", "Cost/h")],
-    Object.entries(status.regions).map(createRegionCells),
+    [["Region", ""], ["Replicas", ""], ...createNumberColumns("Ready", "Spot", "On-demand", ...(hasReservedMachines(status) ? ["Reserved"] : []), "Streams", "Cost/h")],
+    Object.entries(status.regions).map(([name, region]) => createRegionCells(name, region, status)),
   );
-  updateUnlessSelected("decisions", status.decisions.map(createDecisionItem).reverse());
+  const getLastTime = (decision) => decision.repeated_at ?? decision.time;
+  const decisions = status.decisions.toSorted((first, second) => getLastTime(first) - getLastTime(second));
+  updateChildren(getElement("decisions"), decisions.map(createDecisionItem).reverse());
 }
