@@ -23,6 +23,8 @@ const countItem = (items, item) => items.filter((each) => each === item).length;
 
 /** Shared by a client's requests, so that only the first ones wait for a router that has failed. */
 export class RouterPool {
+  /** Their last exchange timed out. Asking one costs a timeout, unlike one that refuses connections. */
+  unresponsiveUrls = new Set();
   #failedAt;
 
   constructor(urls) {
@@ -58,6 +60,7 @@ export class RouterPool {
 
   recordSuccess(url) {
     this.#failedAt.set(url, -Infinity);
+    this.unresponsiveUrls.delete(url);
   }
 }
 
@@ -104,7 +107,7 @@ export class ResumableCall {
   beginExchange(now) {
     const triedUrls = this.#triedUrls;
     this.needsNewId = false;
-    if (!this.response.hasNewReceipt) this.routerUrl = this.#isRecheck ? this.#sourceUrl : this.#routers.chooseRouter(now, triedUrls, this.#misdirectedUrls);
+    if (!this.response.hasNewReceipt) this.routerUrl = this.#isRecheck ? this.#sourceUrl : this.#routers.chooseRouter(now, triedUrls, this.#getExcludedUrls());
     const maxDelayMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** Math.floor(triedUrls.length / this.#routers.size));
     const delayMs = triedUrls.length && !this.#skipsBackoff ? Math.random() * maxDelayMs : 0;
     // A router that is tried again may be slow rather than dead, and each reconnect adds to its load.
@@ -152,6 +155,7 @@ export class ResumableCall {
     const isSilent = now - this.#readAt > this.#timeouts.silenceTimeoutMs / 2;
     if (isSilent) this.#silenceCount = Math.min(this.#silenceCount + 1, MAX_SILENCE_DOUBLINGS);
     const hasTimedOut = this.#readAt === Infinity && !reply && now - this.#startedAt > this.#timeouts.silenceTimeoutMs / 2;
+    if (isSilent || hasTimedOut) this.#routers.unresponsiveUrls.add(this.routerUrl);
     if (hasTimedOut && this.#headTimeoutCount < MAX_SILENCE_DOUBLINGS) {
       // The caller's retry would start with the shortest timeout, so the longer one gets a round here.
       this.#headTimeoutCount++;
@@ -175,6 +179,14 @@ export class ResumableCall {
     this.needsNewId = this.#ownsId && hasTimedOut && cursor === "";
     // Without a cursor nothing is lost, so the caller's own retry policy takes over after one round.
     return !hasEnded && (cursor !== "" || this.#triedUrls.length - this.#roundStartIndex <= this.#countRouters());
+  }
+
+  /** A router that was only cut gets a second exchange before an unresponsive one gets its first. */
+  #getExcludedUrls() {
+    const { unresponsiveUrls } = this.#routers;
+    const sourceUrl = this.#sourceUrl;
+    if (sourceUrl === null || unresponsiveUrls.has(sourceUrl) || countItem(this.#triedUrls, sourceUrl) > 1) return this.#misdirectedUrls;
+    return new Set([...this.#misdirectedUrls, ...unresponsiveUrls]);
   }
 
   /** Returns whether another router remains. Later calls ask this one last, until it serves one. */

@@ -115,19 +115,26 @@ class CallDriver {
   }
 }
 
-async function fetchResumable(request, init, baseFetch, routers, timeouts) {
+function isResumable(request) {
+  return request.method === "POST" && RESUMABLE_PATH.test(new URL(request.url).pathname);
+}
+
+async function fetchWithDriver(request, init, baseFetch, routers, timeouts) {
+  const hasBody = !["GET", "HEAD"].includes(request.method);
   const body = new Uint8Array(await request.arrayBuffer());
-  const call = new ResumableCall(body, routers, timeouts, !request.headers.has(ID_HEADER));
+  const call = new ResumableCall(body, routers, timeouts, isResumable(request) && !request.headers.has(ID_HEADER));
   const firstId = request.headers.get(ID_HEADER) ?? createRequestId();
 
   function sendRequest(requestId, resumeHeader, exchangeBody, signal) {
     const headers = new Headers(request.headers);
     headers.delete("content-length");
-    headers.set(ID_HEADER, requestId);
-    if (requestId !== firstId) headers.set(RETRY_HEADER, "1");
-    headers.set(RESUME_HEADER, resumeHeader);
+    if (isResumable(request)) {
+      headers.set(ID_HEADER, requestId);
+      if (requestId !== firstId) headers.set(RETRY_HEADER, "1");
+      headers.set(RESUME_HEADER, resumeHeader);
+    }
     const url = redirectUrl(request.url, call.routerUrl);
-    return baseFetch(url, { ...init, method: "POST", headers, body: exchangeBody, signal });
+    return baseFetch(url, { ...init, method: request.method, headers, body: hasBody ? exchangeBody : undefined, signal });
   }
 
   const lifetime = new AbortController();
@@ -173,20 +180,6 @@ async function fetchResumable(request, init, baseFetch, routers, timeouts) {
   return new Response(new ReadableStream(source, { highWaterMark: 0 }), { headers: driver.headers });
 }
 
-async function fetchPlain(request, init, baseFetch, routers) {
-  const body = request.body ? await request.arrayBuffer() : undefined;
-  const options = { ...init, method: request.method, headers: request.headers, signal: request.signal, body };
-  // After an error, only a request without effects is safe to send again.
-  const routerUrls = routers.listRouters(performance.now()).slice(0, request.method === "GET" ? undefined : 1);
-  for (const routerUrl of routerUrls) {
-    try {
-      return await baseFetch(redirectUrl(request.url, routerUrl), options);
-    } catch (error) {
-      if (request.signal.aborted || routerUrl === routerUrls.at(-1)) throw error;
-    }
-  }
-}
-
 export function createResumingFetch({
   routerUrls = [],
   fetch: baseFetch = globalThis.fetch.bind(globalThis),
@@ -201,8 +194,12 @@ export function createResumingFetch({
     // SDKs fetch a data: URL to test for FormData.
     if (/^(data|blob):/.test(input)) return baseFetch(input, init);
     const request = new Request(input, init);
-    return request.method === "POST" && RESUMABLE_PATH.test(new URL(request.url).pathname)
-      ? fetchResumable(request, init, baseFetch, routers, { silenceTimeoutMs, reconnectTimeoutMs })
-      : fetchPlain(request, init, baseFetch, routers);
+    if (isResumable(request) || routers.size > 1) {
+      return fetchWithDriver(request, init, baseFetch, routers, { silenceTimeoutMs, reconnectTimeoutMs });
+    }
+    // This request can neither resume nor fail over.
+    const body = request.body ? await request.arrayBuffer() : undefined;
+    const { method, headers, signal } = request;
+    return baseFetch(redirectUrl(request.url, routerUrls[0]), { ...init, method, headers, signal, body });
   };
 }

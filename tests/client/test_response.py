@@ -295,3 +295,18 @@ def test_renewal_replaces_the_cursor_and_keeps_the_offset():
     response.begin_exchange()
     response.feed_data(CURSOR + RECORD + b": spotmesh-renew D\n\n")
     assert response.begin_exchange()[0] == f"D.{len(RECORD)}.1.4"
+
+
+@pytest.mark.parametrize(("urls", "expected_routers"), [("ab", "bbA"), ("abc", "bCbA")])
+def test_reconnect_returns_to_its_router_before_it_asks_one_that_has_timed_out(urls, expected_routers):
+    pool = RouterPool(urls)
+    earlier_call = ResumableCall(b"{}", pool, random.Random(1))
+    earlier_call.begin_exchange(-10)
+    earlier_call.end_exchange(-10 + SILENCE_TIMEOUT_S)
+    exchanges, _ = run_call(lambda index: b"" if index else CURSOR + RECORD, pool=pool)
+    assert format_routers(exchanges).startswith(expected_routers)
+
+
+def test_connect_timeout_does_not_grow_with_the_body():
+    exchange = ResumableCall(bytes(1 << 20), RouterPool("ab"), random.Random(1)).begin_exchange(0)
+    assert exchange.connect_timeout_s == SILENCE_TIMEOUT_S < exchange.head_timeout_s

@@ -31,6 +31,7 @@ class Exchange(NamedTuple):
     router_url: str
     resume_header: str
     body: bytes
+    connect_timeout_s: float
     head_timeout_s: float
     read_timeout_s: float
 
@@ -85,7 +86,7 @@ class ResumableCall:
         elif self._is_recheck and self._source_url is not None:
             self.router_url, factor = self._source_url, 1
         else:
-            self.router_url = self._routers.choose_router(now, tried_urls, self._misdirected_urls)
+            self.router_url = self._routers.choose_router(now, tried_urls, self._get_excluded_urls())
             # A router that is tried again may be slow rather than dead, and each reconnect adds to its load.
             factor = min(MAX_SILENCE_FACTOR, 1 + tried_urls.count(self.router_url))
         max_delay_s = min(MAX_BACKOFF_S, MIN_BACKOFF_S * 2 ** (len(tried_urls) // len(self._routers)))
@@ -106,7 +107,10 @@ class ResumableCall:
         head_factor = 1 if self._is_recheck else max(factor, 2**self._head_timeout_count)
         head_timeout_s = head_factor * (self._silence_timeout_s + len(body) / MIN_UPLOAD_BYTES_PER_S)
         read_timeout_s = max(factor, 2**self._silence_count) * self._silence_timeout_s
-        return Exchange(delay_s, self.router_url, header, body, head_timeout_s, read_timeout_s)
+        connect_timeout_s = head_factor * self._silence_timeout_s
+        return Exchange(
+            delay_s, self.router_url, header, body, connect_timeout_s, head_timeout_s, read_timeout_s
+        )
 
     def feed_data(self, data: bytes, now: float) -> bytes:
         """Call for the body of a response with the Spotmesh-Resume header. Return the caller's events."""
@@ -135,6 +139,8 @@ class ResumableCall:
             self._silence_count = min(self._silence_count + 1, MAX_SILENCE_DOUBLINGS)
         is_unanswered = self._read_at == math.inf and reply is None
         has_timed_out = is_unanswered and now - self._started_at > self._silence_timeout_s / 2
+        if is_silent or has_timed_out:
+            self._routers.unresponsive_urls.add(self.router_url)
         if has_timed_out and self._head_timeout_count < MAX_SILENCE_DOUBLINGS:
             # The caller's retry would start with the shortest timeout, so the longer one gets a round here.
             self._head_timeout_count += 1
@@ -160,6 +166,13 @@ class ResumableCall:
         return not response.has_ended and (
             bool(response.cursor) or len(self._tried_urls) - self._round_start_index <= self._count_routers()
         )
+
+    def _get_excluded_urls(self) -> set[str]:
+        """A router that was only cut gets a second exchange before an unresponsive one gets its first."""
+        source_url, unresponsive_urls = self._source_url, self._routers.unresponsive_urls.copy()
+        if source_url is None or source_url in unresponsive_urls or self._tried_urls.count(source_url) > 1:
+            return self._misdirected_urls
+        return self._misdirected_urls | unresponsive_urls
 
     def _exclude_router(self) -> bool:
         """Return whether another router remains. Later calls ask this one last, until it serves one."""

@@ -7,6 +7,7 @@ classes of its own library. So the library is taken from each request, and neith
 from __future__ import annotations
 
 import functools
+import math
 import os
 import random
 import sys
@@ -18,6 +19,7 @@ from typing import TYPE_CHECKING, Any, cast
 from urllib.parse import urlsplit
 
 from spotmesh.client.call import Exchange, ResumableCall
+from spotmesh.client.call_limiter import CallLimiter
 from spotmesh.client.response import Reply
 from spotmesh.client.routers import RouterPool
 from spotmesh.protocol.envelope import RECONNECT_TIMEOUT_S, RESUME_HEADER, SILENCE_TIMEOUT_S
@@ -30,6 +32,7 @@ RETRY_HEADER = "X-Stainless-Retry-Count"
 """The SDKs' mark of a retry. Routers do not count such a request as new demand."""
 RESUMABLE_PATHS = ("/completions", "/responses", "/messages")
 CANCEL_TIMEOUT_S = 1.0
+POOL_POLL_INTERVAL_S = 0.05
 ERROR_EVENT_MESSAGE = "the stream ended with an error event"
 _ENVELOPE_HEADERS = (RESUME_HEADER.lower(), "transfer-encoding", "content-length", "connection")
 
@@ -69,8 +72,17 @@ class TransportSettings:
         check_router_urls(router_urls)
         # The empty URL stands for the request's own.
         self.routers = RouterPool(router_urls or [""])
+        self.limiter = CallLimiter()
         self.silence_timeout_s = silence_timeout_s
         self.reconnect_timeout_s = reconnect_timeout_s
+
+    def build_direct_request(self, request: Request) -> Request | None:
+        """Return the request to send, if it can neither resume nor fail over and so needs no CallDriver."""
+        if is_resumable(request) or len(self.routers) > 1:
+            return None
+        return redirect_request(
+            request, self.routers.list_routers(time.monotonic())[0], request.content, {}, {}
+        )
 
 
 def is_resumable(request: Request) -> bool:
@@ -104,18 +116,25 @@ class CallDriver:
             random.Random(),
             settings.silence_timeout_s,
             settings.reconnect_timeout_s,
-            owns_id=not request.headers.get(ID_HEADER),
+            owns_id=is_resumable(request) and not request.headers.get(ID_HEADER),
         )
         self.error: Exception | None = None
         """Of the last exchange."""
-        self._request = request
-        self._headers = {
-            ID_HEADER: request.headers.get(ID_HEADER) or create_request_id(),
-            "Accept-Encoding": "identity",
-        }
+        self.is_closed = False
+        """By the caller, from any thread or task."""
+        self.cancelled_cursor = ""
+        """A router has received the cancel request for it."""
+        self._request, self._limiter = request, settings.limiter
+        self._has_reservation = False
+        self._exchange_count = 0
+        self._headers = {"Accept-Encoding": "identity"}
+        if is_resumable(request):
+            self._headers[ID_HEADER] = request.headers.get(ID_HEADER) or create_request_id()
         self._response_headers: dict[str, str] = {}
-        self._output_deadline = time.monotonic() + (
-            request.extensions.get("timeout", {}).get("read") or float("inf")
+        timeouts = request.extensions.get("timeout", {})
+        self._output_deadline = time.monotonic() + (timeouts.get("read") or math.inf)
+        self._pool_deadline = time.monotonic() + (
+            math.inf if timeouts.get("pool") is None else timeouts["pool"]
         )
 
     def begin_exchange(self) -> tuple[float, Request]:
@@ -126,10 +145,31 @@ class CallDriver:
                 self._response_headers = {}
         self.error, self._exchange = None, self.call.begin_exchange(time.monotonic())
         exchange: Exchange = self._exchange
-        self._sent_request = self._build_request(
-            exchange.resume_header, exchange.body, exchange.head_timeout_s
-        )
+        timeouts = dict.fromkeys(("write", "read"), exchange.head_timeout_s)
+        timeouts["connect"] = exchange.connect_timeout_s
+        self._exchange_count += 1
+        if self._exchange_count == 1:
+            timeouts["pool"] = 0
+        self._sent_request = self._build_request(exchange.resume_header, exchange.body, timeouts)
         return exchange.delay_s, self._sent_request
+
+    def reserve_connection(self) -> bool:
+        """Return whether the exchange may be sent. Otherwise call check_pool_wait(), wait, and ask again."""
+        self._has_reservation = self._has_reservation or self._limiter.try_acquire()
+        return self._has_reservation
+
+    def check_pool_wait(self) -> None:
+        """Call after a refused reservation or the library's PoolTimeout. Raise unless it may wait."""
+        if self._exchange_count == 1:
+            self.release_connection(is_pool_full=True)
+            if time.monotonic() < self._pool_deadline and not self.is_closed:
+                return
+        raise self.library.PoolTimeout("no connection within the pool timeout", request=self._request)
+
+    def release_connection(self, *, is_pool_full: bool = False) -> None:
+        if self._has_reservation:
+            self._has_reservation = False
+            self._limiter.release(is_pool_full=is_pool_full)
 
     def accept_head(self, response: Response) -> bool:
         """Return whether the body is for feed_data(). Otherwise pass the whole of it to set_reply()."""
@@ -151,14 +191,25 @@ class CallDriver:
         response = self.call.response
         return not (response.has_output or response.has_ended) and time.monotonic() > self._output_deadline
 
+    def should_stop(self) -> bool:
+        return self.is_closed or self.is_overdue()
+
     def end_exchange(self) -> bool:
-        return not self.is_overdue() and self.call.end_exchange(time.monotonic())
+        """Return whether another exchange follows."""
+        if self._has_reservation and not self.should_stop() and self.call.end_exchange(time.monotonic()):
+            return True
+        self.release_connection()
+        return False
 
     def check_end(self) -> None:
         """Raise unless the chain has ended with a completion marker, or with a reply for the caller."""
         response, reply = self.call.response, self.call.response.reply
         if response.is_complete or (reply and not response.has_output):
             return
+        if self.is_closed:
+            raise self.library.RemoteProtocolError(
+                "the stream was closed before its end", request=self._request
+            )
         if self.is_overdue():
             raise self.library.ReadTimeout("no output within the read timeout", request=self._request)
         if self.error and not response.has_output:
@@ -172,9 +223,10 @@ class CallDriver:
 
     def build_cancel_request(self) -> Request | None:
         response = self.call.response
-        if not response.cursor or response.has_ended or response.receipt:
+        if response.cursor in ("", self.cancelled_cursor) or response.has_ended or response.receipt:
             return None
-        return self._build_request(response.format_cancel_header(), self._request.content, CANCEL_TIMEOUT_S)
+        timeouts = dict.fromkeys(("pool", "connect", "write", "read"), CANCEL_TIMEOUT_S)
+        return self._build_request(response.format_cancel_header(), self._request.content, timeouts)
 
     def build_response(self, stream: Any) -> Response:
         """stream has the caller's events, and is None for a reply."""
@@ -185,9 +237,8 @@ class CallDriver:
             return cast("Response", self.library.Response(reply.status, headers=headers, stream=stream))
         return cast("Response", self.library.Response(200, headers=self._response_headers, stream=stream))
 
-    def _build_request(self, resume_header: str, body: bytes, timeout_s: float) -> Request:
-        headers = self._headers | {RESUME_HEADER: resume_header}
-        timeouts = dict.fromkeys(("connect", "write", "read"), timeout_s)
+    def _build_request(self, resume_header: str, body: bytes, timeouts: dict[str, float]) -> Request:
+        headers = self._headers | ({RESUME_HEADER: resume_header} if is_resumable(self._request) else {})
         return redirect_request(self._request, self.call.router_url, body, headers, timeouts)
 
 

@@ -12,6 +12,8 @@ class RouterPool:
     def __init__(self, urls: Sequence[str]) -> None:
         """urls are in order of preference."""
         self._failed_at = dict.fromkeys(urls, -math.inf)
+        self.unresponsive_urls: set[str] = set()
+        """Their last exchange timed out. Asking one costs a timeout, unlike one that refuses connections."""
 
     def __len__(self) -> int:
         return len(self._failed_at)
@@ -41,3 +43,4 @@ class RouterPool:
 
     def record_success(self, url: str) -> None:
         self._failed_at[url] = -math.inf
+        self.unresponsive_urls.discard(url)

@@ -3,21 +3,24 @@
 from __future__ import annotations
 
 import contextlib
+import threading
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Generator, Iterator, Sequence
+import weakref
+from collections.abc import AsyncGenerator, Generator, Sequence
+from functools import partial
 from types import ModuleType
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 import anyio
 
 from spotmesh.client.driver import (
+    POOL_POLL_INTERVAL_S,
     CallDriver,
     TransportSettings,
     create_stream_type,
     get_library,
-    is_resumable,
-    redirect_request,
 )
+from spotmesh.client.streams import AsyncEventStream, EventStream
 
 if TYPE_CHECKING:
     from httpx2 import AsyncBaseTransport, BaseTransport, Request, Response
@@ -27,35 +30,28 @@ else:
         contextlib.AbstractAsyncContextManager,
     )
 
+_Stream = TypeVar("_Stream")
+
 
 def _get_limits(library: ModuleType) -> Any:
-    """A reconnect must not wait for a connection, and the library's default allows only 100."""
+    """The library's default allows only 100 calls at a time."""
     return library.Limits(max_connections=None, max_keepalive_connections=100)
 
 
-class _EventStream:
-    def __init__(self, first_events: bytes, events: Generator[bytes, None, None]) -> None:
-        self._first_events, self._events = first_events, events
+class _StreamRegistry(Generic[_Stream]):
+    """The responses that close() must end. It keeps none from being collected, which ends it too."""
 
-    def __iter__(self) -> Iterator[bytes]:
-        yield self._first_events
-        yield from self._events
+    def __init__(self) -> None:
+        self._streams: weakref.WeakSet[_Stream] = weakref.WeakSet()
+        self._lock = threading.Lock()
 
-    def close(self) -> None:
-        self._events.close()
+    def add_stream(self, stream: _Stream) -> None:
+        with self._lock:
+            self._streams.add(stream)
 
-
-class _AsyncEventStream:
-    def __init__(self, first_events: bytes, events: AsyncGenerator[bytes, None]) -> None:
-        self._first_events, self._events = first_events, events
-
-    async def __aiter__(self) -> AsyncIterator[bytes]:
-        yield self._first_events
-        async for events in self._events:
-            yield events
-
-    async def aclose(self) -> None:
-        await self._events.aclose()
+    def list_streams(self) -> list[_Stream]:
+        with self._lock:
+            return list(self._streams)
 
 
 class ResumingTransport(BaseTransport):
@@ -71,24 +67,26 @@ class ResumingTransport(BaseTransport):
     ) -> None:
         self._settings = TransportSettings(router_urls, **timeouts)
         self._transports = {"given": transport} if transport else {}
+        self._streams = _StreamRegistry[EventStream]()
 
     def __exit__(self, *exception: object) -> None:
         self.close()
 
     def close(self) -> None:
+        for stream in self._streams.list_streams():
+            stream.close()
         for transport in self._transports.values():
             transport.close()
 
     def handle_request(self, request: Request) -> Response:
         request.read()
-        if not is_resumable(request):
-            return self._send_plain_request(request)
+        if direct_request := self._settings.build_direct_request(request):
+            return self._send_request(direct_request)
         driver = CallDriver(request, self._settings)
-        events = self._read_events(driver)
-        if (first_events := next(events, None)) is None:
-            return driver.build_response(None)
-        stream_type = create_stream_type(_EventStream, driver.library.SyncByteStream)
-        return driver.build_response(stream_type(first_events, events))
+        stream_type = create_stream_type(EventStream, driver.library.SyncByteStream)
+        stream = stream_type(driver, self._read_events(driver), partial(self._send_cancel, driver))
+        self._streams.add_stream(stream)
+        return driver.build_response(stream if stream.read_head() else None)
 
     def _send_request(self, request: Request) -> Response:
         if not self._transports:
@@ -97,13 +95,20 @@ class ResumingTransport(BaseTransport):
             self._transports.setdefault("default", library.HTTPTransport(limits=_get_limits(library)))
         return next(iter(self._transports.values())).handle_request(request)
 
-    def _send_plain_request(self, request: Request) -> Response:
-        *first_urls, last_url = self._settings.routers.list_routers(time.monotonic())
-        library = get_library(request)
-        for url in first_urls:
-            with contextlib.suppress(library.ConnectError, library.ConnectTimeout):
-                return self._send_request(redirect_request(request, url, request.content, {}, {}))
-        return self._send_request(redirect_request(request, last_url, request.content, {}, {}))
+    def _send_exchange(self, driver: CallDriver, request: Request) -> Response:
+        while True:
+            if driver.reserve_connection():
+                with contextlib.suppress(driver.library.PoolTimeout):
+                    return self._send_request(request)
+            driver.check_pool_wait()
+            time.sleep(POOL_POLL_INTERVAL_S)
+
+    def _send_cancel(self, driver: CallDriver) -> None:
+        cursor = driver.call.response.cursor
+        if request := driver.build_cancel_request():
+            with contextlib.suppress(driver.library.TransportError):
+                self._send_request(request).read()
+                driver.cancelled_cursor = cursor
 
     def _read_events(self, driver: CallDriver) -> Generator[bytes, None, None]:
         try:
@@ -112,7 +117,7 @@ class ResumingTransport(BaseTransport):
                 time.sleep(delay_s)
                 last_events = b""
                 try:
-                    with contextlib.closing(self._send_request(request)) as response:
+                    with contextlib.closing(self._send_exchange(driver, request)) as response:
                         if not driver.accept_head(response):
                             driver.set_reply(response, b"".join(response.iter_raw()))
                         for data in () if response.is_closed else response.iter_raw():
@@ -122,7 +127,7 @@ class ResumingTransport(BaseTransport):
                                 last_events += events
                             elif events:
                                 yield events
-                            elif driver.is_overdue():
+                            elif driver.should_stop():
                                 break
                 except driver.library.TransportError as error:
                     driver.error = error
@@ -130,11 +135,12 @@ class ResumingTransport(BaseTransport):
                 if last_events:
                     yield last_events
                 if not has_next_exchange:
-                    return driver.check_end()
+                    return
         finally:
-            if cancel_request := driver.build_cancel_request():
-                with contextlib.suppress(driver.library.TransportError):
-                    self._send_request(cancel_request).read()
+            try:
+                self._send_cancel(driver)
+            finally:
+                driver.release_connection()
 
 
 class AsyncResumingTransport(AsyncBaseTransport):
@@ -149,24 +155,26 @@ class AsyncResumingTransport(AsyncBaseTransport):
     ) -> None:
         self._settings = TransportSettings(router_urls, **timeouts)
         self._transport = transport
+        self._streams = _StreamRegistry[AsyncEventStream]()
 
     async def __aexit__(self, *exception: object) -> None:
         await self.aclose()
 
     async def aclose(self) -> None:
+        for stream in self._streams.list_streams():
+            await stream.aclose()
         if self._transport is not None:
             await self._transport.aclose()
 
     async def handle_async_request(self, request: Request) -> Response:
         await request.aread()
-        if not is_resumable(request):
-            return await self._send_plain_request(request)
+        if direct_request := self._settings.build_direct_request(request):
+            return await self._send_request(direct_request)
         driver = CallDriver(request, self._settings)
-        events = self._read_events(driver)
-        if (first_events := await anext(events, None)) is None:
-            return driver.build_response(None)
-        stream_type = create_stream_type(_AsyncEventStream, driver.library.AsyncByteStream)
-        return driver.build_response(stream_type(first_events, events))
+        stream_type = create_stream_type(AsyncEventStream, driver.library.AsyncByteStream)
+        stream = stream_type(driver, self._read_events(driver), partial(self._send_cancel, driver))
+        self._streams.add_stream(stream)
+        return driver.build_response(stream if await stream.read_head() else None)
 
     async def _send_request(self, request: Request) -> Response:
         if self._transport is None:
@@ -174,13 +182,20 @@ class AsyncResumingTransport(AsyncBaseTransport):
             self._transport = library.AsyncHTTPTransport(limits=_get_limits(library))
         return await self._transport.handle_async_request(request)
 
-    async def _send_plain_request(self, request: Request) -> Response:
-        *first_urls, last_url = self._settings.routers.list_routers(time.monotonic())
-        library = get_library(request)
-        for url in first_urls:
-            with contextlib.suppress(library.ConnectError, library.ConnectTimeout):
-                return await self._send_request(redirect_request(request, url, request.content, {}, {}))
-        return await self._send_request(redirect_request(request, last_url, request.content, {}, {}))
+    async def _send_exchange(self, driver: CallDriver, request: Request) -> Response:
+        while True:
+            if driver.reserve_connection():
+                with contextlib.suppress(driver.library.PoolTimeout):
+                    return await self._send_request(request)
+            driver.check_pool_wait()
+            await anyio.sleep(POOL_POLL_INTERVAL_S)
+
+    async def _send_cancel(self, driver: CallDriver) -> None:
+        cursor = driver.call.response.cursor
+        if request := driver.build_cancel_request():
+            with contextlib.suppress(driver.library.TransportError), anyio.CancelScope(shield=True):
+                await (await self._send_request(request)).aread()
+                driver.cancelled_cursor = cursor
 
     async def _read_events(self, driver: CallDriver) -> AsyncGenerator[bytes, None]:
         try:
@@ -189,7 +204,7 @@ class AsyncResumingTransport(AsyncBaseTransport):
                 await anyio.sleep(delay_s)
                 last_events = b""
                 try:
-                    async with contextlib.aclosing(await self._send_request(request)) as response:
+                    async with contextlib.aclosing(await self._send_exchange(driver, request)) as response:
                         if not driver.accept_head(response):
                             driver.set_reply(
                                 response, b"".join([data async for data in response.aiter_raw()])
@@ -201,7 +216,7 @@ class AsyncResumingTransport(AsyncBaseTransport):
                                     last_events += events
                                 elif events:
                                     yield events
-                                elif driver.is_overdue():
+                                elif driver.should_stop():
                                     break
                 except driver.library.TransportError as error:
                     driver.error = error
@@ -209,9 +224,9 @@ class AsyncResumingTransport(AsyncBaseTransport):
                 if last_events:
                     yield last_events
                 if not has_next_exchange:
-                    driver.check_end()
                     return
         finally:
-            if cancel_request := driver.build_cancel_request():
-                with contextlib.suppress(driver.library.TransportError), anyio.CancelScope(shield=True):
-                    await (await self._send_request(cancel_request)).aread()
+            try:
+                await self._send_cancel(driver)
+            finally:
+                driver.release_connection()

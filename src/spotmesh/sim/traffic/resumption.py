@@ -25,6 +25,7 @@ class _ScenarioRouters(RouterPool):
     """Lists every router, in the order of the scenario's balancing. A router's URL is its index."""
 
     def __init__(self, selector: RouterSelector, request: Request, router_index: int) -> None:
+        super().__init__(())
         self._selector = selector
         self._request = request
         self._router_index = router_index
@@ -45,6 +46,8 @@ class _ScenarioRouters(RouterPool):
         if len(excluded_indexes) == len(self):
             excluded_indexes = round_indexes
         excluded_indexes.update(map(int, excluded_urls))
+        if len(excluded_indexes) == len(self):
+            excluded_indexes = set(map(int, excluded_urls))
         return str(self._selector.choose_router(self._request.arrival, self._router_index, excluded_indexes))
 
     def has_alternative(self, url: str, now: float) -> bool:
@@ -52,9 +55,6 @@ class _ScenarioRouters(RouterPool):
 
     def record_failure(self, url: str, now: float) -> None:
         self._request.record_router_failure(int(url))
-
-    def record_success(self, url: str) -> None:
-        pass
 
 
 class ResumingClient:
