@@ -3,7 +3,6 @@
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
-import pytest
 from aiohttp import ClientConnectionResetError
 from aiohttp.test_utils import make_mocked_request
 
@@ -17,11 +16,6 @@ HANDSHAKE_HEADERS = {
 }
 
 
-@pytest.mark.xfail(
-    reason="limits-1: the handler raises, so aiohttp logs a traceback",
-    raises=ClientConnectionResetError,
-    strict=True,
-)
 async def test_peer_that_disconnects_during_the_handshake_is_no_error():
     config = SimpleNamespace(security=None, routers={"own": SimpleNamespace(admin_address="127.0.0.1:1")})
     send_to_workers = Mock()

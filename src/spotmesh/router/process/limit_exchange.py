@@ -45,9 +45,12 @@ class LimitExchange:
         self._totals.add_local_usages(usages, time.monotonic())
         self._timer.schedule_within(get_sync_interval_s(usages))
 
-    async def serve_peer(self, request: web.Request) -> web.WebSocketResponse:
+    async def serve_peer(self, request: web.Request) -> web.StreamResponse:
         socket = web.WebSocketResponse(heartbeat=HEARTBEAT_INTERVAL_S, max_msg_size=0)
-        await socket.prepare(request)
+        try:
+            await socket.prepare(request)
+        except ConnectionError:
+            return web.Response()
         async for frame in socket:
             if frame.type is aiohttp.WSMsgType.BINARY:
                 if isinstance(message := _DECODER.decode(frame.data), KeyUsages):
