@@ -18,6 +18,7 @@ RELINK_TIMEOUT_S = 10
 REPLICA_ROLES = ("replica", "hang")
 ROUTER_ROLES = ("router", "worker", "throttle")
 DATA_PLANE_ROLES = (*REPLICA_ROLES, *ROUTER_ROLES, "network", "ledger", "ledger_store")
+CONTROL_ROLES = ("controller", "store", "market")
 CAPACITY_CODES = ("over_capacity", "over_fair_share", "router_overloaded", "no_replicas")
 
 
@@ -66,12 +67,20 @@ def can_have_reached(attempt, fault):
     return bool(fault.machine_ids) and (is_sent_at_onset or set(fault.machine_ids) & set(attempt.machine_ids))
 
 
-def is_exempt_from_timing(record, attempt):
-    """Only a fault of the attempt's own router or replica counts."""
-    return any(
-        attempt.router in (fault.router, *fault.cut_routers) or can_have_reached(attempt, fault)
-        for fault in list_faults(record, attempt, [*ROUTER_ROLES, *REPLICA_ROLES, "network"])
-    )
+def list_request_faults(record, attempt, roles):
+    """Return the faults of the attempt's own router or replica. Requests need none of CONTROL_ROLES."""
+    return [
+        fault
+        for fault in list_faults(record, attempt, roles)
+        if fault.cut_from not in CONTROL_ROLES
+        and (attempt.router in (fault.router, *fault.cut_routers) or can_have_reached(attempt, fault))
+    ]
+
+
+def is_exempt_from_timing(record, attempt, until=math.inf):
+    """Only a fault that began before until counts."""
+    faults = list_request_faults(record, attempt, [*ROUTER_ROLES, *REPLICA_ROLES, "network"])
+    return any(fault.started_at <= until for fault in faults)
 
 
 def compute_prefill_s(record, attempt):
@@ -252,6 +261,12 @@ def check_floor_restored(record):
             yield f"below the floor at {sample.requested_at - record.start_time:.1f} s"
 
 
+def check_no_internal_error(record):
+    yield from record.logged_errors
+    for name, count in (Counter(record.exits) - Counter(record.planned_exits)).items():
+        yield f"{name} had {count} unplanned exits"
+
+
 def create_overlap_counter(attempts):
     """Return a function that counts those of attempts that were open at some time during another."""
     starts, ends = sorted(each.sent_at for each in attempts), sorted(each.ended_at for each in attempts)
@@ -295,7 +310,7 @@ def check_resumption(record):
     for attempt in record.attempts:
         if attempt.error_code in ("replica_failed", "engine_failed") and not (
             has_router_fault(record, attempt)
-            or list_faults(record, attempt, ["network"])
+            or list_request_faults(record, attempt, ["network"])
             or (count_heavy(attempt) and is_below_floor(record, attempt.ended_at))
         ):
             yield describe_attempt(record, attempt)
@@ -317,7 +332,9 @@ def check_no_queueing(record):
     for attempt in record.attempts:
         ttft_s = (attempt.first_content_at or 0) - attempt.sent_at
         wait_s = ttft_s - compute_prefill_s(record, attempt)
-        if wait_s > record.service["ttft_target_s"] and not is_exempt_from_timing(record, attempt):
+        if wait_s > record.service["ttft_target_s"] and not is_exempt_from_timing(
+            record, attempt, attempt.first_content_at
+        ):
             yield f"TTFT of {ttft_s:.2f} s: {describe_attempt(record, attempt)}"
 
 
@@ -360,6 +377,7 @@ LOGIC_CHECKS = (
     check_fair_shedding,
     check_resumption,
     check_no_delayed_refusal,
+    check_no_internal_error,
 )
 TIMING_CHECKS = (check_fast_refusal, check_no_queueing, check_smooth_streams, check_no_refusal_while_idle)
 

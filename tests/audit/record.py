@@ -122,4 +122,10 @@ class Record:
     market_events: list[dict] = field(default_factory=list)
     leaked_pids: list[int] = field(default_factory=list)
     """Replica processes that outlived the cluster."""
+    logged_errors: list[str] = field(default_factory=list)
+    """The tracebacks and internal errors in every process's log."""
+    exits: list[str] = field(default_factory=list)
+    """The name of each process that ended before the cluster did. A worker's is `ROUTER worker`."""
+    planned_exits: list[str] = field(default_factory=list)
+    """Each excuses one of exits."""
     peak_load_per_core: float = 0.0

@@ -10,6 +10,7 @@ from tests.audit.attribution import attribute_attempts, attribute_faults
 from tests.audit.cases import REGION_BY_CLOUD, WORLD
 from tests.audit.checker import is_fleet_converged
 from tests.audit.load import Load
+from tests.audit.logs import list_exits, list_logged_errors, list_stalled_workers
 from tests.audit.record import Fault, Record, StatusSample
 from tests.audit.signals import SignalInjector, read_command_line
 from tests.support.cluster import start_cluster
@@ -99,11 +100,14 @@ def run_case(case, directory, seed):
         gc.disable()
         try:
             record = asyncio.run(play_case(case, scenario, cluster, injector))
+            record.exits = injector.list_exits() + list_exits(directory)
         finally:
             gc.enable()
             injector.close()
         replica_pids = [machine["pid"] for machine in cluster.list_running_machines()]
     attribute_attempts(record, cluster.run_directory)
     attribute_faults(record, cluster.run_directory, cluster.manifest["routers"])
+    record.logged_errors = list_logged_errors(directory)
+    record.planned_exits = injector.planned_exits + list_stalled_workers(record.faults)
     record.leaked_pids = [pid for pid in replica_pids if read_command_line(pid)]
     return record

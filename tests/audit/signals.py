@@ -40,14 +40,21 @@ class SignalInjector:
 
     def __init__(self, cluster):
         self.faults = []
+        self.planned_exits = []
         self._cluster = cluster
         self._started_processes = []
+        """Each with its name."""
         self._pids = {process["name"]: process["pid"] for process in cluster.manifest["processes"]}
 
     def close(self):
-        for process in self._started_processes:
-            os.killpg(process.pid, signal.SIGKILL)
+        for _, process in self._started_processes:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
             process.wait()
+
+    def list_exits(self):
+        """Of the processes that this injector has started, which the harness does not watch."""
+        return [name for name, process in self._started_processes if process.poll() is not None]
 
     async def kill_replicas(self, count):
         self._kill_machines(self._list_machines()[:count])
@@ -62,6 +69,7 @@ class SignalInjector:
     async def kill_worker(self, index):
         name = self._get_name("router", index)
         self._record_fault("router", RESTART_S, name)
+        self.planned_exits.append(f"{name} worker")
         send_signal(list_children(self._pids[name], b"spawn_main")[:1], signal.SIGKILL)
 
     async def pause_worker(self, index, for_s):
@@ -85,6 +93,7 @@ class SignalInjector:
     async def kill_and_restart(self, role, index, for_s):
         name = self._get_name(role, index)
         self._record_fault(role, for_s + RESTART_S, name if role == "router" else None)
+        self.planned_exits.append(name)
         send_signal([self._pids[name]], signal.SIGKILL)
         await asyncio.sleep(for_s)
         self._start_process(role, name)
@@ -93,6 +102,7 @@ class SignalInjector:
         """Start a successor, then SIGTERM the old router. This is no fault, and excuses nothing."""
         name = self._get_name("router", index)
         old_pid = self._pids[name]
+        self.planned_exits.append(name)
         self._start_process("router", name)
         async with asyncio.timeout(60):
             while not await asyncio.to_thread(has_listening_worker, self._pids[name]):
@@ -110,6 +120,7 @@ class SignalInjector:
 
     def _kill_machines(self, machines):
         self._record_fault("replica", 0, machines=machines)
+        self.planned_exits += [machine["machine_id"] for machine in machines]
         send_signal([machine["pid"] for machine in machines], signal.SIGKILL)
 
     def _record_fault(self, role, for_s, router=None, machines=()):
@@ -129,7 +140,7 @@ class SignalInjector:
         command = build_command(role, "--config", self._cluster.config_file, "--name", name)
         with (self._cluster.run_directory / "logs" / f"{name}-restarted.log").open("a") as log:
             process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
-        self._started_processes.append(process)
+        self._started_processes.append((name, process))
         self._pids[name] = process.pid
 
 

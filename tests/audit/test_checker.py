@@ -53,6 +53,29 @@ RECORD = Record(
 )
 BAD_RECORDS = [
     ("one_completion", {"attempts": [COMPLETE, COMPLETE]}),
+    ("no_internal_error", {"logged_errors": ["Traceback (most recent call last):"]}),
+    (
+        "no_internal_error",
+        {"exits": ["router-1 worker"] * 2, "planned_exits": ["router-1 worker", "router-1"]},
+    ),
+    (
+        "resumption",
+        {
+            "attempts": [replace(TRUNCATED, ending="broken", error_code="replica_failed")],
+            "faults": [replace(PARTITION, cut_routers=["router-2"])],
+        },
+    ),
+    (
+        "fast_refusal",
+        {"attempts": [replace(REFUSED, ended_at=100.5)], "faults": [replace(PARTITION, cut_from="store")]},
+    ),
+    (
+        "no_queueing",
+        {
+            "attempts": [replace(COMPLETE, first_content_at=102, ended_at=104)],
+            "faults": [replace(PARTITION, started_at=103)],
+        },
+    ),
     ("exact_text", {"attempts": [replace(COMPLETE, texts=TRUNCATED.texts)]}),
     ("exact_text", {"attempts": [replace(COMPLETE, request=replace(REQUEST, kind="reasoning"))]}),
     ("exact_text", {"attempts": [replace(TRUNCATED, texts={"content": COMPLETE.texts["content"][5:]})]}),

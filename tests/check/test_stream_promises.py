@@ -13,7 +13,7 @@ LATE_START = {"request_key": 7, "first_content_s": 2.5, "end_s": 3.5}
 def test_run_without_faults_passes(run):
     report = run.check()
     assert report.passed
-    assert len(report.promises) == 8
+    assert len(report.promises) == 9
 
 
 def test_two_completions_of_one_id_break_one_completion(run):

@@ -102,6 +102,7 @@ def write_two_hosts(run, second_request_key):
     second = RunDirectory(run.directory.path.with_name("second"))
     write_json(second.metadata_file, replace(run.metadata, host="b"))
     write_history(second, 1, [run.attempts[0]._replace(request_key=second_request_key)])
+    second.logs_directory.mkdir()
     for name in "end.json", "faults.jsonl":
         shutil.copy(run.directory.path / name, second.path / name)
     for name in "markets/west.jsonl", "engines/west-0.1.bin":

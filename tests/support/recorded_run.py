@@ -209,6 +209,7 @@ class RecordedRun:
     def write(self):
         directory = self.directory
         write_json(directory.metadata_file, self.metadata)
+        directory.logs_directory.mkdir(exist_ok=True)
         write_scenario(self.scenario, directory.scenario_file)
         write_json(directory.end_file, RunEnd(START_TIME + self.scenario.duration_s + 10))
         seconds = range(math.ceil(self.scenario.duration_s) + 1)

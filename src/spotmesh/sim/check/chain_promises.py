@@ -9,16 +9,19 @@ from collections import Counter
 
 import numpy as np
 
-from spotmesh.sim.check.exposure import Exposure, Mask
+from spotmesh.sim.check.exposure import Exposure, Mask, list_faulted_routers
+from spotmesh.sim.check.fleet import cuts_off_role
 from spotmesh.sim.check.histories import History, describe_attempts
 from spotmesh.sim.check.report import ReportFields, Violations, summarize_values
 from spotmesh.sim.check.run import Run
+from spotmesh.sim.records import FaultRecord
 from spotmesh.sim.records.history import Flag, Outcome
 
 RETENTION_S = 10.0
 """An agent keeps an answer for at least this long after it has lost its router."""
-LEDGER_RECOVERY_S = 10.0
-"""For this long after a fault of the ledger, a commit may still fail."""
+RECOVERY_S = 10.0
+"""For this long after a fault of the ledger or a router's partition, a commit or a link may still fail."""
+LEDGER_ROLES = ("ledger", "ledger_store")
 
 
 class ChainPromises:
@@ -32,25 +35,41 @@ class ChainPromises:
 
     def add_history(self, history: History, exposure: Exposure) -> None:
         is_chain = history.has_exchange(np.ones(len(history.exchanges), bool))
-        has_backend_fault = self._find_backend_faults(history, exposure)
-        has_fault = exposure.is_router_affected | has_backend_fault
+        backend_faults = self._find_backend_faults(history, exposure)
+        faults = {"a fault of its router": exposure.is_router_affected} | backend_faults
+        has_fault = np.any([*faults.values()], axis=0)
         self._counts.update(
             reconnected_attempts=int(np.count_nonzero(is_chain)),
             reconnected_without_fault=int(np.count_nonzero(is_chain & ~has_fault)),
         )
         is_measured = is_chain & history.has_outcome(Outcome.COMPLETE) & ~history.has_flag(Flag.SLOW_READER)
         self._gaps_s.append(history.attempts.max_gap_s[is_measured])
+        is_cut_again = (
+            _is_last_exchange(history) & exposure.is_exchange_affected & (history.exchanges.status == 200)
+        )
+        reconnect_exemptions = backend_faults | {
+            "a fault of its last router": history.has_exchange(is_cut_again),
+            "it was flex": history.has_flag(Flag.FLEX),
+            "another attempt may have committed its ID": self._find_lost_commits(history),
+        }
+        apply_exemptions = self._violations.apply_exemptions
         for promise, clause, mask in (
             ("one_completion", "the marker of one chain came under two cursors", _has_two_cursors(history)),
             (
                 "one_completion",
                 "a chain reconnected in time to a running replica and ledger, but did not complete",
-                _find_failed_reconnects(history, exposure) & ~has_backend_fault,
+                apply_exemptions(
+                    "failed reconnect", _find_failed_reconnects(history, exposure), reconnect_exemptions
+                ),
             ),
             (
                 "explicit_error",
                 "a transport gave up on a stream, though no fault affected it",
-                history.has_outcome(Outcome.RECONNECT_FAILED) & ~has_fault & ~_has_lost_id(history),
+                apply_exemptions(
+                    "abandoned stream",
+                    history.has_outcome(Outcome.RECONNECT_FAILED),
+                    faults | {"another attempt completed its ID": _has_lost_id(history)},
+                ),
             ),
         ):
             examples = describe_attempts(self._run, history, mask)
@@ -59,28 +78,60 @@ class ChainPromises:
     def finish(self) -> ReportFields:
         return {**self._counts, "reconnect_gap_s": summarize_values(np.concatenate(self._gaps_s))}
 
-    def _find_backend_faults(self, history: History, exposure: Exposure) -> Mask:
-        """Return whether each attempt overlapped a fault of its replica, the ledger or the network."""
-        attempts = history.attempts
-        has_fault: Mask = np.any([*exposure.by_replica_fault.values()], axis=0)
+    def _find_backend_faults(self, history: History, exposure: Exposure) -> dict[str, Mask]:
+        """Return which attempts met a fault of their replica, of the ledger, or of their routers' links."""
+        attempts, exchanges = history.attempts, history.exchanges
+        has_ledger_fault, has_partition = np.zeros((2, len(attempts)), bool)
         start_s, end_s = attempts.due_s + attempts.send_s, attempts.due_s + attempts.end_s
         for fault in self._run.faults:
-            if fault.role in ("ledger", "ledger_store") or fault.type in ("partition", "region_outage"):
-                has_fault |= (fault.time <= end_s) & (start_s <= fault.end_time + LEDGER_RECOVERY_S)
-        return has_fault
+            overlaps = (fault.time <= end_s) & (start_s <= fault.end_time + RECOVERY_S)
+            has_ledger_fault |= overlaps & _affects_ledger(self._run, fault)
+            if fault.type == "partition":
+                router_indexes = list_faulted_routers(self._run, fault)
+                has_partition |= overlaps & history.has_exchange(
+                    np.isin(exchanges.router_index, router_indexes)
+                )
+        return {
+            "a fault or handover of its replica": np.isfinite(exposure.replica_onset_s),
+            "a fault of the ledger": has_ledger_fault,
+            "a partition of one of its routers": has_partition,
+        }
+
+    def _find_lost_commits(self, history: History) -> Mask:
+        """Return whether another attempt has each chain's marker, or may have caused its conflict."""
+        attempts, scenario = history.attempts, self._run.scenario
+        speeds = [item.tokens_per_s or 0 for item in scenario.machine_types.values()]
+        # A commit follows the whole answer. The first two tokens can fall into one step of the engine.
+        may_commit = attempts.end_s - attempts.send_s >= (attempts.output_tokens - 2.0) / max(
+            [scenario.replica.tokens_per_s, *speeds]
+        )
+        may_commit &= (attempts.status == 200) & ~history.has_outcome(Outcome.ERROR_EVENT)
+        has_conflict = history.has_exchange(history.exchanges.status == 409)
+        has_conflict |= history.has_outcome(Outcome.ERROR_EVENT)
+        has_marked_rival = _has_rival(history, history.has_flag(Flag.MARKED_COMPLETE))
+        return has_marked_rival | (has_conflict & _has_rival(history, may_commit))
+
+
+def _affects_ledger(run: Run, fault: FaultRecord) -> bool:
+    """A partition counts if it cuts off a ledger server or a member of its store."""
+    if fault.type == "partition" and not any(
+        cuts_off_role(fault, role) for role in (*LEDGER_ROLES, "router")
+    ):
+        return False
+    regions = {
+        region for role in LEDGER_ROLES for region in run.metadata.control_regions.get(role, {}).values()
+    }
+    return fault.role in LEDGER_ROLES or not regions.isdisjoint(fault.targets)
 
 
 def _find_failed_reconnects(history: History, exposure: Exposure) -> Mask:
-    """Return the chains that reached a healthy router in time, and failed although no other had the ID."""
+    """Return the chains that reached a healthy router in time, and failed."""
     exchanges = history.exchanges
     is_first = np.diff(exchanges.attempt_index.astype(np.int64), prepend=-1) != 0
     cut_times_s = exchanges.end_s[is_first][np.cumsum(is_first) - 1]
     is_timely = ~is_first & (exchanges.status != 0) & (exchanges.send_s - cut_times_s < RETENTION_S)
-    is_last = np.roll(is_first, -1)
-    is_excused = history.has_exchange(is_last & exposure.is_exchange_affected & (exchanges.status == 200))
-    is_excused |= history.has_outcome(Outcome.COMPLETE, Outcome.HANG_UP) | history.has_flag(Flag.FLEX)
-    is_excused |= _may_have_lost_commit(history)
-    return history.has_exchange(is_timely & ~exposure.is_exchange_affected) & ~is_excused
+    has_failed = ~history.has_outcome(Outcome.COMPLETE, Outcome.HANG_UP)
+    return history.has_exchange(is_timely & ~exposure.is_exchange_affected) & has_failed
 
 
 def _has_two_cursors(history: History) -> Mask:
@@ -91,17 +142,14 @@ def _has_two_cursors(history: History) -> Mask:
     return np.bincount(marked.attempt_index[1:][differs], minlength=len(history.attempts)) > 0
 
 
+def _is_last_exchange(history: History) -> Mask:
+    return np.asarray(np.diff(history.exchanges.attempt_index.astype(np.int64), append=-1) != 0)
+
+
 def _has_lost_id(history: History) -> Mask:
     """Return whether each chain ended with 409, while another attempt had the marker of its ID."""
-    exchanges = history.exchanges
-    is_last = np.diff(exchanges.attempt_index.astype(np.int64), append=-1) != 0
-    has_conflict = history.has_exchange(is_last & (exchanges.status == 409))
+    has_conflict = history.has_exchange(_is_last_exchange(history) & (history.exchanges.status == 409))
     return has_conflict & _has_rival(history, history.has_flag(Flag.MARKED_COMPLETE))
-
-
-def _may_have_lost_commit(history: History) -> Mask:
-    may_commit = (history.attempts.status == 200) & ~history.has_outcome(Outcome.ERROR_EVENT)
-    return _has_rival(history, may_commit | history.has_flag(Flag.MARKED_COMPLETE))
 
 
 def _has_rival(history: History, is_candidate: Mask) -> Mask:

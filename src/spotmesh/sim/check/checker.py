@@ -16,6 +16,7 @@ from spotmesh.sim.check.fleet_scores import score_cost, score_launches, score_sh
 from spotmesh.sim.check.floor_promise import check_replica_floor
 from spotmesh.sim.check.histories import read_histories
 from spotmesh.sim.check.overflow import measure_overflow
+from spotmesh.sim.check.process_logs import check_no_internal_error
 from spotmesh.sim.check.report import PROMISES, Report, ReportFields, Violations, compute_ratio
 from spotmesh.sim.check.requests import RequestScores
 from spotmesh.sim.check.residency_promise import ResidencyPromise
@@ -75,6 +76,7 @@ def _build_report(run: Run, machines: list[Machine]) -> Report:
     fields |= score_time_use(run, machines, stalls, delays.counts_by_host)
     fields |= check_replica_floor(run, machines, violations) | check_no_untracked(run, machines, violations)
     check_no_double_launch(machines, violations)
+    check_no_internal_error(run, violations)
     overflow = measure_overflow(run, residency.add_engine_log)
     fields |= residency.finish()
     fields["generated_tokens"] += overflow.token_count
@@ -87,6 +89,7 @@ def _build_report(run: Run, machines: list[Machine]) -> Report:
         invalid_reasons=run.problems[:MAX_INVALID_REASONS],
         promises={promise: promise not in broken_promises for promise in PROMISES},
         violations=violations.to_list(),
+        excused_attempts=dict(sorted(violations.excused_counts.items())),
         scenario=run.scenario.name,
         seed=run.scenario.seed,
         fleet_scale=run.scenario.fleet_scale,

@@ -5,12 +5,10 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from spotmesh.sim.check.fleet import EngineLog, FaultKind, Machine
+from spotmesh.sim.check.fleet import EngineLog, FaultKind, Machine, ReplicaFault, cuts_off_role
 from spotmesh.sim.check.run import RecordArray, Run
 from spotmesh.sim.records import FaultRecord
 from spotmesh.sim.records.engine_log import EngineEvent
-from spotmesh.sim.scenario import resolve_targets
-from spotmesh.sim.scenario.events import PEER_ROLES
 
 CLOCK_TOLERANCE_S = 0.1
 """Between a signal and its record, and between the clocks of two processes."""
@@ -32,10 +30,13 @@ class Exposure:
     is_router_down: Mask
     """Its router or a worker was killed, paused or lost with its region, or cut off before any response."""
     is_router_affected: Mask
-    """Its router had any fault. Like is_router_down, this covers every router of a chain of exchanges."""
+    """Its router had a fault on the path of requests. Like is_router_down, this covers a chain's routers."""
     is_exchange_affected: Mask
     """Like is_router_affected, with one entry per exchange."""
     is_fault_affected: Mask
+    router_onset_s: _Times
+    """Of the first of those faults. Infinite if there was none."""
+    replica_onset_s: _Times
     by_replica_fault: dict[FaultKind, Mask]
     """By its first fault: a stream that was handed over does not also count when that replica dies."""
     resume_delay_s: _Times
@@ -45,12 +46,18 @@ class Exposure:
 
 
 def list_faulted_routers(run: Run, fault: FaultRecord) -> list[int]:
-    regions = {region for region, _ in resolve_targets(run.scenario, fault.targets)}
+    """A target REGION/ZONE selects only replicas. Requests need no controller, control store or market."""
+    if fault.type == "partition" and not any(cuts_off_role(fault, role) for role in ("replica", "ledger")):
+        return []
     return [
         index
         for index, router in enumerate(run.metadata.routers)
-        if (fault.role == "router" and router.name in fault.names) or router.region in regions
+        if (fault.role == "router" and router.name in fault.names) or router.region in fault.targets
     ]
+
+
+def _list_request_faults(machine: Machine) -> list[ReplicaFault]:
+    return [fault for fault in machine.faults if fault.affects_requests]
 
 
 def join_keys(
@@ -78,7 +85,7 @@ class FaultIndex:
         self._visits: NDArray[np.void] | None = None
         self._visit_keys = np.zeros(0, np.uint64)
         for machine in machines:
-            for fault in machine.faults:
+            for fault in _list_request_faults(machine):
                 end_s = fault.end_s + (DETECTION_S if fault.kind == "killed" else CLOCK_TOLERANCE_S)
                 requests = [item for item in machine.unanswered_requests if item.time <= end_s]
                 keys = np.array([item.request_key for item in requests], np.uint64)
@@ -97,7 +104,7 @@ class FaultIndex:
         if not machine.faults:
             is_call[is_call] = np.isin(records.request_key[is_call], records.request_key[is_cancel])
         add_records(is_call, _CALL)
-        for fault in machine.faults:
+        for fault in _list_request_faults(machine):
             is_start = is_resume | (records.kind == EngineEvent.START)
             is_start &= records.time <= fault.end_s + CLOCK_TOLERANCE_S
             add_records(is_start, FAULT_KINDS.index(fault.kind), fault.start_s)
@@ -108,17 +115,15 @@ class FaultIndex:
         start_s = sent_s - CLOCK_TOLERANCE_S
         end_s = attempts.due_s + attempts.end_s + CLOCK_TOLERANCE_S
         # A router that has continued owes every new attempt its timing, so no tolerance follows its fault.
-        is_router_down, is_router_affected = self._find_router_faults(attempts, sent_s, end_s)
+        is_router_down, router_onset_s = self._find_router_faults(attempts, sent_s, end_s)
         due_s = attempts.due_s[exchanges.attempt_index]
-        is_exchange_down, is_exchange_affected = self._find_router_faults(
+        is_exchange_down, exchange_onset_s = self._find_router_faults(
             exchanges, due_s + exchanges.send_s, due_s + exchanges.end_s + CLOCK_TOLERANCE_S
         )
-        for by_attempt, by_exchange in (
-            (is_router_down, is_exchange_down),
-            (is_router_affected, is_exchange_affected),
-        ):
-            by_attempt[exchanges.attempt_index] = False
-            by_attempt[exchanges.attempt_index[by_exchange]] = True
+        is_router_down[exchanges.attempt_index], router_onset_s[exchanges.attempt_index] = False, np.inf
+        is_router_down[exchanges.attempt_index[is_exchange_down]] = True
+        np.minimum.at(router_onset_s, exchanges.attempt_index, exchange_onset_s)
+        is_router_affected = np.isfinite(router_onset_s)
         indexes, kinds, times_s = self._match_visits(attempts, start_s, end_s)
         first_times_s = np.full((_CALL + 1, len(attempts)), np.inf)
         np.minimum.at(first_times_s, (kinds, indexes), times_s)
@@ -134,8 +139,10 @@ class FaultIndex:
         return Exposure(
             is_router_down,
             is_router_affected,
-            is_exchange_affected,
+            np.isfinite(exchange_onset_s),
             is_router_affected | np.isfinite(fault_times_s),
+            router_onset_s,
+            fault_times_s,
             dict(
                 zip(
                     FAULT_KINDS,
@@ -147,14 +154,16 @@ class FaultIndex:
             is_call_regenerated,
         )
 
-    def _find_router_faults(self, attempts: RecordArray, start_s: _Times, end_s: _Times) -> tuple[Mask, Mask]:
-        """Return whether each attempt's router was down during it, and whether it had any fault."""
-        is_down, is_affected = np.zeros((2, len(attempts)), bool)
+    def _find_router_faults(
+        self, attempts: RecordArray, start_s: _Times, end_s: _Times
+    ) -> tuple[Mask, _Times]:
+        """Return whether each attempt's router was down during it, and when its first fault began."""
+        is_down, onset_s = np.zeros(len(attempts), bool), np.full(len(attempts), np.inf)
         for fault in self._run.faults:
             if router_indexes := list_faulted_routers(self._run, fault):
                 overlaps = (fault.time <= end_s) & (start_s <= fault.end_time)
                 overlaps &= np.isin(attempts.router_index, router_indexes)
-                is_affected |= overlaps
+                onset_s[overlaps] = np.minimum(onset_s[overlaps], fault.time)
                 if fault.type == "pause":
                     # Only a running worker can have begun a response to a request that lay within the pause.
                     overlaps &= (
@@ -164,10 +173,9 @@ class FaultIndex:
                     )
                 elif fault.type == "partition":
                     # A router without replicas closes its listener and idle connections, but no response.
-                    keeps_replicas = fault.peer in PEER_ROLES and fault.peer != "replica"
-                    overlaps &= (attempts.status == 0) & (not keeps_replicas)
+                    overlaps &= (attempts.status == 0) & cuts_off_role(fault, "replica")
                 is_down |= overlaps & (fault.type in ("kill", "pause", "region_outage", "partition"))
-        return is_down, is_affected
+        return is_down, onset_s
 
     def _add_visits(
         self, request_keys: NDArray[np.uint64], times_s: ArrayLike, kind: int, fault_start_s: float

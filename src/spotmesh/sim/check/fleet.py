@@ -17,6 +17,7 @@ from spotmesh.sim.records import FaultRecord, ReplicaAddress, UnansweredRequest
 from spotmesh.sim.records.engine_log import HEADER, RECORD_FIELDS, EngineEvent
 from spotmesh.sim.records.files import read_bytes
 from spotmesh.sim.scenario import derive_fleet_config, resolve_targets
+from spotmesh.sim.scenario.events import PEER_ROLES
 
 MAX_BOOT_S = 30.0
 """A machine that ran longer than this must have an engine log."""
@@ -31,6 +32,8 @@ class ReplicaFault(NamedTuple):
     end_s: float
     speed: float = 1.0
     """Of the engine meanwhile, if it is alive."""
+    affects_requests: bool = True
+    """False for a partition that leaves the replica its routers."""
 
 
 @dataclass
@@ -159,11 +162,18 @@ def sum_ready_units(machines: list[Machine], end_s: float) -> NDArray[np.float64
     return total
 
 
+def cuts_off_role(partition: FaultRecord, role: str) -> bool:
+    """Return whether the partition can separate its targets from a process of that role."""
+    return partition.peer == role or partition.peer not in PEER_ROLES
+
+
 def _create_replica_fault(fault: FaultRecord) -> ReplicaFault:
     if fault.type in ("kill", "region_outage"):
         return ReplicaFault("killed", fault.time, fault.end_time)
     if fault.type == "partition":
-        return ReplicaFault("hung", fault.time, fault.end_time)
+        return ReplicaFault(
+            "hung", fault.time, fault.end_time, affects_requests=cuts_off_role(fault, "router")
+        )
     return ReplicaFault("slow" if fault.speed else "hung", fault.time, fault.end_time, fault.speed or 0.0)
 
 

@@ -1,12 +1,13 @@
 """report.json. Times count from time 0. A figure is null if the run has no data for it."""
 
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Mapping
 from itertools import islice
 from typing import Any
 
 import msgspec
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 PROMISES = (
     "one_completion",
@@ -17,6 +18,7 @@ PROMISES = (
     "no_untracked",
     "no_double_launch",
     "residency",
+    "no_internal_error",
 )
 MAX_EXAMPLES = 5
 MILLION = 1e6
@@ -34,6 +36,17 @@ class Violations:
 
     def __init__(self) -> None:
         self._by_clause: dict[tuple[str, str], Violation] = {}
+        self.excused_counts: Counter[str] = Counter()
+
+    def apply_exemptions(
+        self, name: str, mask: NDArray[np.bool_], exemptions: Mapping[str, NDArray[np.bool_]]
+    ) -> NDArray[np.bool_]:
+        """Return the attempts of mask that no exemption excuses. Count each other one for its first."""
+        for exemption, is_excused in exemptions.items():
+            if count := int(np.count_nonzero(mask & is_excused)):
+                self.excused_counts[f"{name}: {exemption}"] += count
+            mask = mask & ~is_excused
+        return mask
 
     def add(self, promise: str, clause: str, examples: Iterable[str], count: int = 1) -> None:
         assert promise in PROMISES
@@ -164,6 +177,8 @@ class Report(msgspec.Struct, kw_only=True):
     invalid_reasons: list[str]
     promises: dict[str, bool]
     violations: list[Violation]
+    excused_attempts: dict[str, int] = {}
+    """By rule and exemption: the attempts that would otherwise have broken the rule."""
     scenario: str
     seed: int
     fleet_scale: float

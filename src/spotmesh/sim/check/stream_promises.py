@@ -3,9 +3,9 @@
 from collections import defaultdict
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
-from spotmesh.sim.check.exposure import FAULT_KINDS, Exposure, Mask
+from spotmesh.sim.check.exposure import CLOCK_TOLERANCE_S, FAULT_KINDS, Exposure, Mask
 from spotmesh.sim.check.histories import History, describe_attempts
 from spotmesh.sim.check.report import (
     ReportFields,
@@ -20,6 +20,14 @@ from spotmesh.sim.records.history import Flag, Outcome
 MAX_REFUSAL_S = 0.2
 MAX_TOKEN_GAP_S = 0.25
 MAX_LONG_GAP_SHARE = 0.01
+
+
+def _build_fault_exemptions(exposure: Exposure, until_s: ArrayLike = np.inf) -> dict[str, Mask]:
+    """Only a fault that began before until_s counts."""
+    return {
+        "a fault of its router": np.less(exposure.router_onset_s, until_s),
+        "a fault or handover of its replica": np.less(exposure.replica_onset_s, until_s),
+    }
 
 
 class StreamPromises:
@@ -100,7 +108,8 @@ class StreamPromises:
         is_started = history.attempts.status == 200
         # A transport leaves a silent router so soon that a throttle or a partition can cause it.
         has_left = history.has_flag(Flag.RESUMING) & history.has_outcome(Outcome.TIMEOUT)
-        is_explained = exposure.is_router_down | (has_left & exposure.is_router_affected)
+        router_down = {"its router was down": exposure.is_router_down}
+        apply_exemptions = self._violations.apply_exemptions
         self._add(
             history,
             is_started & history.has_outcome(Outcome.CLEAN_END, Outcome.MALFORMED),
@@ -109,13 +118,21 @@ class StreamPromises:
         )
         self._add(
             history,
-            is_started & history.has_outcome(Outcome.BROKEN, Outcome.TIMEOUT) & ~is_explained,
+            apply_exemptions(
+                "cut stream",
+                is_started & history.has_outcome(Outcome.BROKEN, Outcome.TIMEOUT),
+                router_down | {"a transport left a faulted router": has_left & exposure.is_router_affected},
+            ),
             "explicit_error",
             "a stream broke or timed out without an error event, though its router was running",
         )
         self._add(
             history,
-            (history.attempts.status == 0) & history.has_outcome(Outcome.BROKEN) & ~exposure.is_router_down,
+            apply_exemptions(
+                "no response",
+                (history.attempts.status == 0) & history.has_outcome(Outcome.BROKEN),
+                router_down,
+            ),
             "explicit_error",
             "a connection closed without a response, though its router was running",
         )
@@ -124,18 +141,21 @@ class StreamPromises:
         attempts, replica = history.attempts, self._run.scenario.replica
         has_content = ~np.isnan(attempts.first_content_s)
         # An error event cannot carry Retry-After. Before any content, only a fault explains it.
-        is_refusal = history.is_refusal & ~(
-            history.has_outcome(Outcome.ERROR_EVENT) & exposure.is_fault_affected
+        apply_exemptions = self._violations.apply_exemptions
+        is_error_event = history.is_refusal & history.has_outcome(Outcome.ERROR_EVENT)
+        is_refusal = (history.is_refusal & ~is_error_event) | apply_exemptions(
+            "refusal as an error event", is_error_event, _build_fault_exemptions(exposure)
         )
         self._count_by_router("refusals", history, is_refusal)
         lacks_header = is_refusal & ~history.has_flag(Flag.HAS_RETRY_AFTER)
         self._add(history, lacks_header, "fast_refusal", "a refusal had no Retry-After")
 
         reply_s = np.where(has_content, attempts.first_content_s, attempts.end_s)
+        earlier_faults = _build_fault_exemptions(exposure, attempts.due_s + reply_s + CLOCK_TOLERANCE_S)
         reply_s -= attempts.send_s + attempts.round_trip_s
-        is_timed = is_refusal & ~exposure.is_fault_affected
-        self._samples["refusal"].append(reply_s[is_timed])
-        self._add(history, is_timed & (reply_s > MAX_REFUSAL_S), "fast_refusal", "a refusal took over 200 ms")
+        self._samples["refusal"].append(reply_s[is_refusal & ~exposure.is_fault_affected])
+        is_late = apply_exemptions("late refusal", is_refusal & (reply_s > MAX_REFUSAL_S), earlier_faults)
+        self._add(history, is_late, "fast_refusal", "a refusal took over 200 ms")
 
         # Whatever the engine's own work on this request does not explain was spent waiting.
         # The usage's cached_tokens can only lengthen that wait.
@@ -146,7 +166,9 @@ class StreamPromises:
         is_admitted = ~is_refusal & (attempts.status != 409) & ~history.has_outcome(Outcome.CONNECT_FAILED)
         self._add(
             history,
-            is_admitted & ~exposure.is_fault_affected & (wait_s > self._run.scenario.service.ttft_target_s),
+            apply_exemptions(
+                "long wait", is_admitted & (wait_s > self._run.scenario.service.ttft_target_s), earlier_faults
+            ),
             "fast_refusal",
             "an admitted request waited past ttft_target_s",
         )
@@ -156,7 +178,9 @@ class StreamPromises:
         is_measured = (history.attempts.received_tokens > 0) & ~history.has_flag(Flag.SLOW_READER)
         is_unaffected = is_measured & ~exposure.is_fault_affected
         self._samples["gap"].append(gaps_s[is_unaffected])
-        has_long_gap = is_unaffected & (gaps_s > MAX_TOKEN_GAP_S)
+        has_long_gap = self._violations.apply_exemptions(
+            "long gap", is_measured & (gaps_s > MAX_TOKEN_GAP_S), _build_fault_exemptions(exposure)
+        )
         self._count_by_router("gaps", history, is_unaffected)
         self._count_by_router("long_gaps", history, has_long_gap)
         self._long_gap_examples += describe_attempts(self._run, history, has_long_gap)

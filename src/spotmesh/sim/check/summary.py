@@ -35,6 +35,8 @@ def print_report(report: Report, console: Console | None = None) -> None:
     console.print(table)
     if not report.is_settling_observed:
         console.print(Text("no_untracked: the run ended too early to show that records settle within 60 s."))
+    for name, count in report.excused_attempts.items():
+        console.print(Text(f"excused {name} ({count:,})", style="dim"))
     for violation in report.violations:
         console.print(Text(f"\n{violation.promise}: {violation.clause} ({violation.count:,})", style="red"))
         for example in violation.examples:

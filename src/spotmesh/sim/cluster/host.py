@@ -37,7 +37,7 @@ class HostProcesses:
         environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
         if plan.options.entry_points:
             environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, sys.path))
-        self.table = ProcessTable(plan.directory.path / "logs", environment)
+        self.table = ProcessTable(plan.directory.logs_directory, environment)
         self._state = HostState()
 
     def start_processes(self) -> None:

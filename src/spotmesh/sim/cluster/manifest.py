@@ -67,7 +67,7 @@ def write_run_metadata(plan: RunPlan, time_zero: float) -> None:
         generator_hosts=plan.generator_hosts,
         control_regions={
             role: {each.name: each.endpoint.region for each in plan.layout.list_instances(role)}
-            for role in ("controller", "store")
+            for role in ("controller", "store", "ledger", "ledger_store")
         },
         host=plan.host_name,
         hosts=list(plan.layout.hosts),

@@ -58,6 +58,10 @@ class RunDirectory:
         return self.path / "unanswered.jsonl"
 
     @property
+    def logs_directory(self) -> Path:
+        return self.path / "logs"
+
+    @property
     def report_file(self) -> Path:
         return self.path / "report.json"
 

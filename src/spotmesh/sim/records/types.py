@@ -35,7 +35,7 @@ class RunMetadata(Record, frozen=True, kw_only=True):
     generator_hosts: list[str]
     """The host of each generator, by index. Empty if the run sends no traffic."""
     control_regions: dict[str, dict[str, str]] = {}
-    """For the roles `controller` and `store`, the region of each instance by its name."""
+    """For the controllers, the ledgers and their stores: by role, the region of each instance by its name."""
     host: str = "local"
     hosts: list[str] = msgspec.field(default_factory=lambda: ["local"])
     policy: str = ""
