@@ -74,7 +74,7 @@ async def test_cut_answer_equals_the_uncut_one_and_is_generated_once(tmp_path, e
 
 
 @pytest.mark.parametrize("endpoint", ENDPOINTS)
-async def test_text_that_the_client_supplied_is_billed_as_input(endpoint):
+async def test_text_that_the_client_supplied_is_billed_as_output(endpoint):
     body = build_body(endpoint, "text")
     async with attach_recording("llama.cpp-9222") as engine:
         uncut = await run_generation(engine, endpoint, body)
@@ -83,10 +83,9 @@ async def test_text_that_the_client_supplied_is_billed_as_input(endpoint):
         engine.start(resumed)
         await resumed.outcome
     (expected_blocks, expected), (blocks, usage) = assemble_answer(uncut), assemble_answer(resumed)
-    moved_count = expected.output_tokens - usage.output_tokens
-    assert blocks == expected_blocks and moved_count >= len(uncut.outputs) // 3
+    assert blocks == expected_blocks and usage.output_tokens == expected.output_tokens
     counts = [each.input_tokens + getattr(each, "cache_read_input_tokens", 0) for each in (expected, usage)]
-    assert counts[1] == counts[0] + moved_count
+    assert counts[1] == counts[0]
 
 
 @pytest.mark.parametrize(

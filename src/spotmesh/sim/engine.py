@@ -158,6 +158,8 @@ class SleepingEngine:
             if answer.prefix.lacks_counts:
                 answer.prefix.token_count = sum(map(len, answer.prefix.texts.values())) // TOKEN_BYTES
             if answer.is_at_limit:
+                prompt = parse_engine_request(answer.request.fields, answer.request.is_chat).prompt
+                answer.set_prompt_count(count_prompt_tokens(len(prompt)))
                 self._end_soon(generation, partial(answer.finish, Ending("length", 0)))
                 return
             engine_request = parse_engine_request(answer.plan_from_text(), answer.request.is_chat)
@@ -262,7 +264,8 @@ class SleepingEngine:
             stream.first_token_time = loop_time
             self._log.write(EngineEvent.FIRST_TOKEN, stream.request_key, stream.agent_wait_s)
             self._log.add_prompt_tokens(stream.prompt_tokens, prefill.cached_tokens)
-            stream.answer.record_prompt(stream.prompt_tokens, prefill.cached_tokens)
+            prompt_tokens = stream.reported_prompt_tokens
+            stream.answer.record_prompt(prompt_tokens, min(prefill.cached_tokens, prompt_tokens))
             self._emit_tokens(stream, 1)
             if stream.remaining_count:
                 self._decoder.add_stream(stream, first_token_time, self._get_step_interval())

@@ -8,7 +8,7 @@ from spotmesh.agent.engine import Generation
 from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.sim.engine_request import ARGUMENTS, EngineRequest
 from spotmesh.sim.records.engine_log import EngineEvent, EngineLogWriter, compute_request_key
-from spotmesh.sim.tokens import count_prompt_tokens, generate_tokens
+from spotmesh.sim.tokens import TOKEN_BYTES, count_prompt_tokens, generate_tokens
 
 ARGUMENTS_START = '{"text":"'
 ARGUMENTS_END = '"}'
@@ -54,6 +54,7 @@ class EngineStream:
         "label",
         "prompt_tokens",
         "remaining_count",
+        "reported_prompt_tokens",
         "request_key",
         "sink",
         "state",
@@ -68,6 +69,11 @@ class EngineStream:
         self.answer = answer
         self.state = crc32(request.prompt)
         self.prompt_tokens = count_prompt_tokens(len(request.prompt))
+        prefix = answer.prefix
+        given_count = min(prefix.token_count, sum(map(len, prefix.texts.values())) // TOKEN_BYTES)
+        own_size = len(request.prompt) - given_count * TOKEN_BYTES
+        self.reported_prompt_tokens = count_prompt_tokens(own_size) + given_count
+        """Like a tokenizer, it reads a continued answer as the tokens that were generated."""
         self.emitted_step = 0
         self.flush_interval_s = 0.0
         self.label = ""

@@ -48,7 +48,7 @@ async def test_usage_after_a_continuation_and_further_faults_is_judged_correct(t
         expected = ExpectedAnswer(b"hello", TOKEN_COUNT, is_chat=True, is_streaming=True, kind=kind)
         judgement = judge_response(200, client.events, Outcome.CLEAN_END, expected, held_counts)
         assert judgement[:2] == (Outcome.COMPLETE, Flag.MARKED_COMPLETE)
-        assert client.list_events()[-1]["usage"]["completion_tokens"] < TOKEN_COUNT
+        assert client.list_events()[-1]["usage"]["completion_tokens"] == TOKEN_COUNT
 
 
 @pytest.mark.parametrize(
@@ -57,7 +57,7 @@ async def test_usage_after_a_continuation_and_further_faults_is_judged_correct(t
 async def test_move_does_not_change_a_continuations_cached_tokens(
     tmp_path, first_count, later_count, expected_count
 ):
-    counts = [(9, 0), (10, first_count), (12, later_count)]
+    counts = [(10, 0), (11, first_count), (12, later_count)]
 
     def write_answer(generation):
         generation.answer.plan_from_text()

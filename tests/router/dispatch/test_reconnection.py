@@ -395,19 +395,19 @@ async def test_answer_continues_from_the_clients_text_when_its_replica_is_gone_t
         pair.first.kill()
         pair.plane.get_busy_replica().kill()
         await exchange
-        held_token_count = sum(get_expected_text("hello", count) in client.text for count in range(1, 101))
         await client.run_exchange(pair.second)
         reply = client.list_events()[-1] if is_streaming else json.loads(client.response.reply.body)
         assert (client.text if is_streaming else reply["choices"][0]["text"]) == EXPECTED_TEXT
-        assert reply["usage"]["completion_tokens"] == 100 - held_token_count
-        assert reply["usage"]["prompt_tokens"] > held_token_count
+        assert reply["usage"]["completion_tokens"] == 100
+        assert reply["usage"]["prompt_tokens"] == count_prompt_tokens(len("hello"))
         assert not reply["usage"].get("prompt_tokens_details", {}).get("cached_tokens")
         assert len({event["id"] for event in [reply, *client.list_events()]}) == 1
         assert await get_retry_status(pair) == 409
 
 
 @pytest.mark.parametrize(
-    "transcript", [b"not json", b'[-500,"a"]\t', b'[1,{"tool_calls":"a"}]\t', b'[1,"a"', b"\xff"]
+    "transcript",
+    [b"not json", b'[-500,"a"]\t', b'[50,"a"]\t', b'[1,{"tool_calls":"a"}]\t', b'[1,"a"', b"\xff"],
 )
 async def test_malformed_transcript_gets_410(tmp_path, transcript):
     async with start_router_pair(tmp_path, 2) as pair:
@@ -427,7 +427,7 @@ async def test_forged_counts_in_a_transcript_do_not_lower_the_bill(tmp_path):
         client.response._transcript[:] = json.dumps([1, "x" * 4000, [], 1, False, {}, 5000]).encode() + b"\t"
         await client.run_exchange(pair.second)
         usage = client.list_events()[-1]["usage"]
-        assert usage["prompt_tokens"] >= 1000 and usage["completion_tokens"] == 99
+        assert usage["prompt_tokens"] >= 1000 and usage["completion_tokens"] == 100
         assert not usage.get("prompt_tokens_details", {}).get("cached_tokens")
 
 
@@ -446,6 +446,4 @@ async def test_move_after_a_continuation_does_not_change_its_bill(tmp_path):
         ).kill()
         await exchange
         assert (client.text, pair.count_starts()) == (get_expected_text("hello", 300), 3)
-        assert client.list_events()[-1]["usage"]["prompt_tokens"] == count_prompt_tokens(
-            len("hello" + held_text)
-        )
+        assert client.list_events()[-1]["usage"]["prompt_tokens"] == count_prompt_tokens(len("hello"))

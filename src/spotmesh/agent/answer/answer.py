@@ -197,7 +197,7 @@ class Answer(AnswerPlanner):
             self._hidden_texts = None
         for delta, token_count, token_ids, extras, may_hide_tokens in pieces:
             if self._state is _State.SEALED:
-                output.add_delta(delta, extras, None)
+                output.add_delta(delta, extras, Entry(token_count, {}))
             elif len(delta) == 1 and not (token_ids or may_hide_tokens) and extras is NO_EXTRAS:
                 ((label, text),) = delta.items()
                 output.begin_run(label)

@@ -100,7 +100,7 @@ class AnswerOutput:
             self._close_run()
             self.label = label
 
-    def add_delta(self, delta: JsonObject, extras: Extras, entry: Entry | None) -> None:
+    def add_delta(self, delta: JsonObject, extras: Extras, entry: Entry) -> None:
         self._close_run()
         self._append_delta(delta, extras, entry)
 
@@ -149,14 +149,13 @@ class AnswerOutput:
             self._append_delta(texts, NO_EXTRAS, Entry(self.token_count, texts))
             self.text, self.token_count = "", 0
 
-    def _append_delta(self, delta: JsonObject, extras: Extras, entry: Entry | None) -> None:
+    def _append_delta(self, delta: JsonObject, extras: Extras, entry: Entry) -> None:
         if self._request.is_streaming and (delta or extras is not NO_EXTRAS):
             self._events.append(format_event(self._build_event(delta | extras.delta, extras)))
-        if entry is not None:
-            entry.prompt_tokens, self.prompt_tokens = self.prompt_tokens, 0
-            entry.cached_tokens, self.cached_tokens = self.cached_tokens, None
-            entry.lacks_counts, self.lacks_counts = self.lacks_counts, False
-            self._entries.append(encode_entry(entry))
+        entry.prompt_tokens, self.prompt_tokens = self.prompt_tokens, 0
+        entry.cached_tokens, self.cached_tokens = self.cached_tokens, None
+        entry.lacks_counts, self.lacks_counts = self.lacks_counts, False
+        self._entries.append(encode_entry(entry))
 
     def _build_event(
         self, delta: JsonObject, extras: Extras = NO_EXTRAS, finish_reason: str | None = None

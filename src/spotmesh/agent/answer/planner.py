@@ -28,7 +28,7 @@ class AnswerPlanner:
         prefix = decode_transcript(transcript) if transcript else Prefix()
         self._output = AnswerOutput(generation.request, self.request, prefix.has_output)
         self._output.lacks_counts = traits.lacks_running_counts
-        self._usage = UsageCounter(generation, self._output, prefix.cached_tokens)
+        self._usage = UsageCounter(generation, self._output, prefix)
         self._reset(prefix)
 
     def _reset(self, prefix: Prefix) -> None:
@@ -103,6 +103,14 @@ class AnswerPlanner:
         self._usage.record_prompt(
             self.prefix, prompt_tokens, cached_tokens, is_continued=bool(self._verifier)
         )
+
+    @property
+    def has_prompt_count(self) -> bool:
+        return self._usage.known_prompt_tokens > 0
+
+    def set_prompt_count(self, token_count: int) -> None:
+        """Take an engine's count of the client's prompt alone, for an answer that needs no continuation."""
+        self._usage.known_prompt_tokens = token_count
 
     def save_cached_tokens(self, cached_tokens: int) -> None:
         save_cached_tokens(self._generation, cached_tokens)

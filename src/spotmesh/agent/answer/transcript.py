@@ -11,7 +11,7 @@ from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, TEXT_LABELS
 from spotmesh.agent.answer.errors import NotResumableError
 
 SEAL_ENTRY = b'"seal"\n'
-"""The client has output that the transcript does not describe."""
+"""The client has output that no engine can continue. The entries that follow have only counts."""
 RESTART_ENTRY = b'"restart"\n'
 """The preceding entries are void. Only a non-streaming answer can start again."""
 
@@ -115,6 +115,6 @@ def decode_transcript(transcript: bytes) -> Prefix:
 def decode_trusted_part(transcript: bytes, client_size: int) -> Prefix:
     """Return what follows the first client_size bytes, which came from the client and may be forged."""
     client_prefix = decode_transcript(transcript[:client_size])
-    if client_prefix.token_count < 0 or not TEXT_LABELS.issuperset(client_prefix.texts):
-        raise NotResumableError("the client's transcript has a negative token count or an unknown label")
+    if not (0 <= client_prefix.token_count <= client_size and TEXT_LABELS.issuperset(client_prefix.texts)):
+        raise NotResumableError("the client's transcript has an impossible token count or an unknown label")
     return decode_transcript(transcript[client_size:])

@@ -7,14 +7,26 @@ from spotmesh.agent.answer.transcript import Prefix, decode_trusted_part
 from spotmesh.agent.engine import Generation, TokenCounts
 
 
+def _subtract_prefix(read_count: int, prefix: Prefix) -> int:
+    """An engine may merge the prefix's tokens, which must not shorten the prompt that the first one read."""
+    return max(0, read_count - prefix.token_count, min(prefix.prompt_tokens, read_count))
+
+
 class UsageCounter:
-    def __init__(self, generation: Generation, output: AnswerOutput, first_cached_tokens: int | None) -> None:
-        """output gets the counts that a later resume needs. first_cached_tokens is the transcript's."""
+    """A transcript that the client supplied may be forged, so the sum of the counts is always an engine's.
+
+    Its token count decides only how much of what the engine read is output instead of prompt.
+    """
+
+    def __init__(self, generation: Generation, output: AnswerOutput, prefix: Prefix) -> None:
+        """output gets the counts that a later resume needs."""
         self._generation = generation
         self._output = output
-        self._first_cached_tokens = first_cached_tokens
+        self._first_cached_tokens = prefix.cached_tokens
         transcript, client_size = generation.request.transcript, generation.request.client_transcript_size
         self._trusted_part = None if client_size is None else decode_trusted_part(transcript, client_size)
+        self.known_prompt_tokens = (self._trusted_part or prefix).prompt_tokens
+        """An engine's count of the client's prompt, without the prefix. 0 if there is none yet."""
         self.reset()
 
     def reset(self) -> None:
@@ -29,7 +41,8 @@ class UsageCounter:
         """is_continued: the engine's prompt ends with the prefix."""
         if is_continued:
             if self._trusted_part and not (self._trusted_part.has_output or self._prompt_tokens):
-                self._output.prompt_tokens, self._output.cached_tokens = prompt_tokens, cached_tokens
+                self._output.prompt_tokens = _subtract_prefix(prompt_tokens, prefix)
+                self._output.cached_tokens = cached_tokens and min(cached_tokens, self._output.prompt_tokens)
         elif not (self._prompt_tokens or prefix.has_output):
             self._output.prompt_tokens = prompt_tokens
             if not is_resumed(self._generation.request):
@@ -44,18 +57,12 @@ class UsageCounter:
 
     def build_usage(self, prefix: Prefix, completion_tokens: int, engine_usage: JsonObject) -> JsonObject:
         """Return usage for the client's prompt and the whole answer."""
-        prompt_tokens = self._prompt_tokens or self._generation.request.workload.prompt_token_count
-        given_count = 0 if self.is_replayed else prefix.token_count
-        if (trusted := self._trusted_part) is None:
-            prompt_tokens = prefix.prompt_tokens or max(0, prompt_tokens - given_count)
-        else:
-            # The client's text is billed as prompt. Its own count applies only if no engine has read it.
-            if prefix.prompt_tokens and not self._prompt_tokens:
-                prompt_tokens = prefix.prompt_tokens + given_count
-            given_count = max(0, min(given_count, trusted.token_count))
-            first_count = 0 if self.is_replayed else trusted.prompt_tokens
-            prompt_tokens = first_count or max(0, prompt_tokens - given_count)
-        completion_tokens += given_count
+        trusted, read_count = self._trusted_part, self._prompt_tokens
+        if read_count and not self.is_replayed:
+            read_count = _subtract_prefix(read_count, prefix)
+        estimated_count = self._generation.request.workload.prompt_token_count
+        prompt_tokens = self.known_prompt_tokens or (read_count if self._prompt_tokens else estimated_count)
+        completion_tokens += 0 if self.is_replayed else prefix.token_count
         # After a resume, the engine's details would describe the extended prompt and the rest of the answer.
         usage = {} if prefix.texts else dict(engine_usage)
         cached_tokens = self._cached_tokens

@@ -106,7 +106,8 @@ class Exchange:
             raise
         if fields is None:
             prefix.token_count = min(prefix.token_count, request.get_token_limit() or prefix.token_count)
-            prefix.prompt_tokens = prefix.prompt_tokens or await self._fetch_prompt_count(Prefix())
+            if not answer.has_prompt_count:
+                answer.set_prompt_count(await self._fetch_prompt_count(Prefix()))
             answer.finish(Ending("length", 0))
             return
         try:

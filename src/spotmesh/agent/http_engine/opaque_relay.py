@@ -8,8 +8,10 @@ from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, EngineError, NotResuma
 from spotmesh.agent.answer.output import DONE_EVENT, build_identity, format_event
 from spotmesh.agent.answer.raw_output import RawOutput
 from spotmesh.agent.answer.request import AnswerRequest
+from spotmesh.agent.answer.transcript import Entry, encode_entry
 from spotmesh.agent.engine import Generation, TokenCounts
-from spotmesh.agent.http_engine.replies import Choice, Usage, estimate_token_count, parse_reply
+from spotmesh.agent.http_engine.relay import COUNTING_OPTIONS
+from spotmesh.agent.http_engine.replies import Choice, Reply, Usage, estimate_token_count, parse_reply
 from spotmesh.config.engine import WithheldOutput
 from spotmesh.protocol.usage import read_reported_usage
 
@@ -40,6 +42,7 @@ class OpaqueRelay:
         self._identity = build_identity(generation.request, request.fields)
         self._output = RawOutput(generation)
         self._opening_events: list[bytes] = []
+        self._opening_token_count = 0
         self._withheld = withheld
         self._withheld_indexes: set[int] = set()
         self._finish_events = bytearray()
@@ -47,15 +50,14 @@ class OpaqueRelay:
         self._usage: Usage | None = None
         self._reported_usage: JsonObject | None = None
         self._is_finished_by_index: dict[int, bool] = {}
+        self._token_count = self._output_count = 0
         self.options: JsonObject = {}
         """What the agent adds to the client's request."""
         if request.is_streaming:
             if generation.request.transcript:
                 raise NotResumableError("the client has output that cannot be continued")
             options = request.fields.get("stream_options") or {}
-            self.options["stream_options"] = (options if request.includes_usage else {}) | {
-                "include_usage": True
-            }
+            self.options["stream_options"] = (options if request.includes_usage else {}) | COUNTING_OPTIONS
 
     @property
     def has_output(self) -> bool:
@@ -64,9 +66,12 @@ class OpaqueRelay:
     def handle_payload(self, payload: bytes) -> None:
         fields, reply = parse_reply(payload)
         correct_cached_tokens(fields.get("usage"), self._generation.request)
-        event, choices = format_event(fields | self._identity), reply.choices or []
+        choices = reply.choices or []
         self._usage = reply.usage or self._usage
         self._reported_usage = fields.get("usage") or self._reported_usage
+        if reply.usage and choices and not self._request.includes_continuous_usage:
+            del fields["usage"]
+        event, new_token_count = format_event(fields | self._identity), self._count_new_tokens(reply)
         for choice in choices:
             is_finished = self._is_finished_by_index.get(choice.index, False)
             self._is_finished_by_index[choice.index] = is_finished or bool(choice.finish_reason)
@@ -81,21 +86,26 @@ class OpaqueRelay:
                 self._generation.record_tokens(_estimate_event_tokens(choices), None)
         elif self._output.is_sealed or any(choice.get_output() for choice in choices):
             self._output.seal()
-            # The entry has only the count, for the usage record of an answer that does not finish.
-            token_count = _estimate_event_tokens(choices)
-            entry = b"[%d,{}]\n" % token_count
-            self._output.add_events(b"".join(self._opening_events) + event, token_count, entry)
-            self._opening_events.clear()
+            prompt_tokens = self._usage.prompt_tokens if self._usage else 0
+            entry = encode_entry(Entry(self._opening_token_count + new_token_count, {}, [], prompt_tokens))
+            events = b"".join(self._opening_events) + event
+            self._output.add_events(events, _estimate_event_tokens(choices), entry)
+            self._opening_events, self._opening_token_count = [], 0
         else:
+            self._opening_token_count += new_token_count
             self._opening_events.append(event)
             self._generation.record_activity()
 
     def finish_answer(self) -> None:
         if not self._is_finished_by_index or not all(self._is_finished_by_index.values()):
             raise EngineError("the server sent [DONE] before a finish_reason for every choice")
+        usage, counts = self._reported_usage, _get_token_counts(self._usage, self._generation)
+        if not counts.completion_tokens:
+            counts = counts._replace(completion_tokens=self._token_count)
+        if usage and self._request.includes_usage and not self._usage_event:
+            self._usage_event = format_event(self._identity | {"choices": [], "usage": usage})
         marker = b"".join([*self._opening_events, self._finish_events, self._usage_event, DONE_EVENT])
-        counts = _get_token_counts(self._usage, self._generation)
-        self._generation.finish(marker, counts, usage=read_reported_usage(self._reported_usage))
+        self._generation.finish(marker, counts, usage=read_reported_usage(usage))
 
     def parse_whole_reply(self, body: bytes) -> tuple[JsonObject, TokenCounts]:
         fields, reply = parse_reply(body)
@@ -119,6 +129,13 @@ class OpaqueRelay:
                 # Log probabilities would spell the reasoning.
                 choice["logprobs"], message = None, choice.get("message") or {}
                 message.update(dict.fromkeys(message.keys() & REASONING_LABELS))
+
+    def _count_new_tokens(self, reply: Reply) -> int:
+        """An event may hold several tokens, and a running count may be that of only one choice."""
+        self._output_count += sum(bool(choice.get_output()) for choice in reply.choices or ())
+        earlier_count = self._token_count
+        self._token_count = max(earlier_count, self._output_count, reply.get_generated_token_count() or 0)
+        return self._token_count - earlier_count
 
     def _is_withheld(self, choice: Choice) -> bool:
         return (

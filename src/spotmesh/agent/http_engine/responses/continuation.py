@@ -17,7 +17,7 @@ from spotmesh.agent.http_engine.responses.events import (
 
 
 class Entry(msgspec.Struct, array_like=True, gc=False):
-    """One delivered event of text or reasoning."""
+    """One delivered event of text or reasoning. After the seal, it has only a token_count."""
 
     text: str
     event_count: int
@@ -35,8 +35,6 @@ class Prefix:
     blocks: list[Block] = field(default_factory=list)
     token_count: int = 0
     event_count: int = 0
-    trusted_token_count: int | None = None
-    """Set if the prefix begins with text that the client supplied: the tokens after that text."""
     is_at_limit: bool = False
     """The continuation has one token, which is discarded, only to obtain the server's final events."""
     is_omitted: bool = False
@@ -67,8 +65,8 @@ def decode_prefix(transcript: bytes, client_size: int | None = None) -> Prefix:
         prefix.event_count = entry.event_count
     if prefix.blocks and not prefix.blocks[-1].text:
         raise NotResumableError("the transcript ends in an empty block")
-    if client_size:
-        prefix.trusted_token_count = prefix.token_count - decode_prefix(transcript[:client_size]).token_count
+    if client_size and decode_prefix(transcript[:client_size]).token_count > client_size:
+        raise NotResumableError("the client's transcript has more tokens than bytes")
     return prefix
 
 
@@ -93,8 +91,6 @@ class Splicer:
     def __init__(self, response: ResponseEvents, prefix: Prefix) -> None:
         self._response = response
         self._token_count = prefix.token_count
-        trusted_count = prefix.trusted_token_count
-        self._client_token_count = 0 if trusted_count is None else max(0, prefix.token_count - trusted_count)
         self._is_at_limit = prefix.is_at_limit
         self._given_count = 0 if prefix.is_omitted else prefix.token_count
         self._blocks: list[Block | None] = [replace(block) for block in prefix.blocks]
@@ -112,9 +108,6 @@ class Splicer:
             if self._is_at_limit:
                 response.counts = response.counts._replace(completion_tokens=0)
             response.extend_final_event(event, self._blocks, self._token_count, self._given_count)
-            if self._client_token_count and (usage := event["response"].get("usage")):
-                usage["input_tokens"] += self._client_token_count
-                usage["output_tokens"] -= self._client_token_count
             return [*closing_events, (event, role)]
         if role not in (Role.OTHER, Role.DETAIL):
             return []

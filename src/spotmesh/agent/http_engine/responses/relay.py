@@ -98,6 +98,8 @@ class ResponseRelay:
         self._text_event_count = 0
         """The held events up to the last plain text that precedes all withheld output."""
         self._held_entries: list[bytes] = []
+        self._held_token_count = 0
+        """One for each held event with a delta, since no event has a count."""
         self._is_held_resumable = True
 
     def handle_event(self, server_event: ServerEvent) -> bool:
@@ -131,9 +133,10 @@ class ResponseRelay:
             usage = self._held_events[-1]["response"].get("usage")
             correct_cached_tokens(usage, self._generation.request)
         events, count = self._held_events, self._text_event_count
+        counts = correct_counts(self._response.counts, self._generation.request)
         self._generation.finish(
             format_typed_events(events[count:]),
-            correct_counts(self._response.counts, self._generation.request),
+            counts if usage else counts._replace(completion_tokens=self._token_count),
             format_typed_events(events[:count]),
             read_reported_usage(usage),
         )
@@ -161,12 +164,14 @@ class ResponseRelay:
                 self.arguments.add_text(event["output_index"], arguments_text)
             self._is_withholding |= "tool_calls" in self._withheld
             self._is_held_resumable, self._has_other_output = False, True
+            self._held_token_count += "delta" in event
             # A client may run a tool on the event that closes its call, so only a delta releases events.
             self._record_tokens(arguments_text, is_released="delta" in event)
         elif role is Role.DETAIL:
             self._is_withholding |= "text" in self._withheld
             self._is_held_resumable = False
             delta = event.get("delta")
+            self._held_token_count += bool(delta)
             self._record_tokens(delta if isinstance(delta, str) else "", is_released=bool(delta))
         else:
             self._closed_count += role is Role.CLOSING
@@ -200,6 +205,7 @@ class ResponseRelay:
 
     def _hold_text(self, event: JsonObject, text: Text, token_count: int) -> None:
         self._hold_event(event)
+        self._held_token_count += token_count
         if not self._is_withholding and not self._has_other_output:
             self._text_event_count = len(self._held_events)
         entry = Entry(text.text, self._event_count, self._closed_count, token_count=token_count)
@@ -221,10 +227,11 @@ class ResponseRelay:
     def _release_events(self, token_count: int) -> None:
         if not self._is_held_resumable:
             self._output.seal()
-            self._held_entries.clear()
+            entry = Entry("", self._event_count, self._closed_count, token_count=self._held_token_count)
+            self._held_entries = [msgspec.json.encode(entry) + b"\n"]
         self._output.add_events(
             format_typed_events(self._held_events), token_count, b"".join(self._held_entries)
         )
         self._held_events.clear()
         self._held_entries.clear()
-        self._text_event_count = 0
+        self._text_event_count = self._held_token_count = 0
