@@ -40,8 +40,11 @@ class WorkerLink(Link[RouterMessage]):
         elif isinstance(message, Attach):
             self._session.attach_stream(message)
         elif isinstance(message, Detach):
+            self._replica.answers.record_settlement(message, self._session.outbox)
             self._session.detach_stream(message.stream_id, is_worker_lost=False)
         elif isinstance(message, Abandon):
+            if message.stream_id:
+                self._session.outbox.add_message(self._replica.answers.count_unrecorded_usage(message))
             self._replica.answers.abandon_answer(message.handle)
         elif isinstance(message, CheckpointBackup):
             self._replica.keep_checkpoint_backup(message)

@@ -159,12 +159,25 @@ class Detach(Message, tag=10):
     """The client's connection has ended, and the client may reconnect."""
 
     stream_id: int
+    handle: bytes = b""
+    settled_size: int = 0
+    """The bytes of transcript that the worker has received, and so has recorded and charged."""
 
 
 class Abandon(Message, tag=11):
     """The client has cancelled the answer, whichever worker owns it."""
 
     handle: bytes
+    stream_id: int = 0
+    """Asks for an Abandoned with this ID. Agents of 0.4.0 send none."""
+
+
+class Abandoned(Message, tag=20):
+    stream_id: int
+    usage: TokenUsage | None = None
+    """Of the output that went to workers. None if they have confirmed that they recorded all of it."""
+    sent_token_count: int = 0
+    """As UsageRecord.sent_tokens."""
 
 
 class Attached(Message, tag=13):
@@ -174,6 +187,10 @@ class Attached(Message, tag=13):
     output: bytes
     transcript: bytes
     client_transcript_size: int | None
+    unsettled_size: int = 0
+    """The bytes at the end of transcript for which no earlier worker charges the key's limit."""
+    is_settled: bool = False
+    """An earlier worker has had the Finish, and has charged the whole answer."""
 
 
 class PromptDetails(Message, tag=15):
@@ -194,7 +211,9 @@ class CountTokens(Message, tag=16):
 RouterMessage = (
     Start | Cancel | SetFlushInterval | Warm | Attach | Detach | Abandon | CheckpointBackup | CountTokens
 )
-StreamMessage = MarkNonResumable | Stall | Finish | Response | Cut | Fragment | Attached | PromptDetails
+StreamMessage = (
+    MarkNonResumable | Stall | Finish | Response | Cut | Fragment | Attached | PromptDetails | Abandoned
+)
 
 
 class AgentFrame(Message):

@@ -41,6 +41,11 @@ class UsageRecord(msgspec.Struct, tag="request", gc=False):
     duration_s: float = 0.0
     resume_count: int = 0
     reconnect_count: int = 0
+    is_prompt_estimate: bool = True
+    continuation_id: str = ""
+    """Names an answer that began from the client's transcript. Empty for the response's first one."""
+    sent_tokens: int = 0
+    """The completion_tokens that were generated under this continuation_id, and sent to the client."""
 
 
 class WorkerLosses(msgspec.Struct, tag="losses"):
@@ -95,20 +100,36 @@ def read_reported_usage(usage: dict[str, Any] | None) -> TokenUsage | None:
     )
 
 
-def count_transcript_usage(endpoint: str, transcript: bytes | bytearray) -> TokenUsage:
-    """Return the counts of an unfinished answer. One that the transcript lacks is 0."""
-    prompt_tokens = completion_tokens = cached_tokens = 0
+def _sum_entries(endpoint: str, transcript: bytes | bytearray) -> tuple[TokenUsage, int]:
+    """Return the sum without the entries that withdraw tokens, and the number of withdrawn tokens."""
+    prompt_tokens = completion_tokens = cached_tokens = withdrawn_count = 0
     try:
         if endpoint == "responses":
             entries = _decode_response_entries(transcript)
-            return TokenUsage(0, sum(entry.token_count for entry in entries if not isinstance(entry, str)))
+            return TokenUsage(0, sum(each.token_count for each in entries if not isinstance(each, str))), 0
         for entry in _decode_answer_entries(transcript):
             if not isinstance(entry, str):
-                completion_tokens += entry.token_count
+                completion_tokens += max(0, entry.token_count)
+                withdrawn_count += max(0, -entry.token_count)
                 prompt_tokens = prompt_tokens or entry.prompt_tokens
                 cached_tokens = cached_tokens or entry.cached_tokens or 0
             elif entry == "restart":
-                completion_tokens = 0
+                completion_tokens = withdrawn_count = 0
     except (msgspec.DecodeError, UnicodeDecodeError):
-        return TokenUsage()
-    return TokenUsage(prompt_tokens, max(0, completion_tokens), cached_tokens)
+        return TokenUsage(), 0
+    return TokenUsage(prompt_tokens, completion_tokens, cached_tokens), withdrawn_count
+
+
+def count_transcript_usage(
+    endpoint: str, transcript: bytes | bytearray, client_size: int = 0
+) -> tuple[TokenUsage, int]:
+    """Return the counts of an unfinished answer, and the completion_tokens that the client supplied.
+
+    A count that the transcript lacks is 0. Its first client_size bytes may be forged, so they can only add
+    completion_tokens.
+    """
+    claimed, claimed_withdrawn_count = _sum_entries(endpoint, transcript[:client_size])
+    usage, withdrawn_count = _sum_entries(endpoint, transcript[client_size:])
+    client_count = min(max(0, claimed.completion_tokens - claimed_withdrawn_count), client_size)
+    completion_tokens = max(0, client_count + usage.completion_tokens - withdrawn_count)
+    return usage._replace(completion_tokens=completion_tokens), max(0, client_count - withdrawn_count)

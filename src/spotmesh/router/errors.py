@@ -8,6 +8,7 @@ import msgspec
 from spotmesh.protocol.ledger import Verdict
 from spotmesh.protocol.openai import ApiError
 
+ENGINE_REJECTION_CODE = "engine_rejected"
 OVER_CAPACITY = ApiError(429, "over_capacity", "All replicas are at capacity. Retry after the given delay.")
 OVER_FAIR_SHARE = ApiError(
     429,
@@ -100,7 +101,8 @@ class _ErrorBody(msgspec.Struct):
 
 def create_engine_rejection(status: int, body: bytes) -> ApiError:
     """body is the JSON of a Response."""
-    return ApiError(status, "engine_rejected", str(msgspec.json.decode(body, type=_ErrorBody).error.message))
+    message = str(msgspec.json.decode(body, type=_ErrorBody).error.message)
+    return ApiError(status, ENGINE_REJECTION_CODE, message)
 
 
 def create_superseded_error() -> ApiError:

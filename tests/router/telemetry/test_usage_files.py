@@ -118,11 +118,20 @@ def test_buffers_are_private_and_must_fit(config, tmp_path):
 def test_transcripts_of_agents_are_counted():
     first_entry = encode_entry(Entry(3, "a", [1, 2, 3], 40, cached_tokens=32))
     transcript = first_entry + b'[2,"b"]\n' + encode_entry(Entry(-1, {})) + SEAL_ENTRY
-    assert count_transcript_usage("chat", transcript) == (40, 4, 32)
-    assert count_transcript_usage("chat", transcript + RESTART_ENTRY + b'[2,"b"]\n') == (40, 2, 32)
+    assert count_transcript_usage("chat", transcript)[0] == (40, 4, 32)
+    assert count_transcript_usage("chat", transcript + RESTART_ENTRY + b'[2,"b"]\n')[0] == (40, 2, 32)
     transcript = encode_lines(ResponseEntry("a", 1, 0, ("text", "id"), 3), ResponseEntry("b", 2, 0), "seal")
-    assert count_transcript_usage("responses", transcript) == (0, 4, 0)
-    assert count_transcript_usage("chat", b"[\xff") == (0, 0, 0)
+    assert count_transcript_usage("responses", transcript)[0] == (0, 4, 0)
+    assert count_transcript_usage("chat", b"[\xff")[0] == (0, 0, 0)
+
+
+@pytest.mark.parametrize(
+    ("client_part", "expected_count"),
+    [(b'[3,"abc",[],900]\n', 3), (b'[-9,""]\n', 0), (b'[999,""]\n', 9), (b"[", 0)],
+)
+def test_clients_transcript_adds_only_a_plausible_completion_count(client_part, expected_count):
+    counts = count_transcript_usage("chat", client_part + b'[2,"b",[],40]\n', len(client_part))
+    assert counts == ((40, 2 + expected_count, 0), expected_count)
 
 
 def test_bill_counts_each_response_once_in_any_order(tmp_path):

@@ -93,6 +93,10 @@ class Recorder:
         self.measure_size()
         return offset <= self._size
 
+    def get_transcript(self) -> bytes:
+        """Return the entries of the output that flushes have taken."""
+        return self._build_transcript(b"".join(self._parts + self._recent))
+
     def build_replay(self, stream_id: int, offset: int) -> list[StreamMessage]:
         """Return all that follows offset bytes of records, including the output that no flush has taken."""
         self.take_output()

@@ -15,10 +15,15 @@ from spotmesh.agent.streams.recorder import Recorder, create_recorder
 from spotmesh.protocol.frames import (
     RECONNECT_GRACE_S,
     RETENTION_S,
+    Abandon,
+    Abandoned,
     Attach,
+    Attached,
     Cut,
+    Detach,
     Start,
 )
+from spotmesh.protocol.usage import count_transcript_usage
 
 IDLE_RECONNECT_GRACE_S = 10.0
 """Replaces RECONNECT_GRACE_S after the loss of a worker, while no other request needs the capacity."""
@@ -45,6 +50,14 @@ class _Answer:
     """It applies while the replica is busy."""
     deadline: float = math.inf
     charged_size: int = 0
+    has_owner: bool = True
+    """A worker has the stream, and will record and charge the output that it gets."""
+    sent_size: int = 0
+    """The bytes of transcript that went to earlier owners."""
+    settled_size: int = 0
+    """The part of sent_size that they record and charge. A lost worker does neither."""
+    is_settled: bool = False
+    """An earlier owner has had the Finish."""
 
 
 class AnswerStore:
@@ -106,7 +119,10 @@ class AnswerStore:
             cause = self._endings.take_cause(attach, self._get_time()) if answer is None else "expired"
             table.outbox.add_message(Cut(attach.stream_id, cause), is_urgent=True)
         else:
-            previous_outbox, previous_id = answer.outbox, answer.stream_id
+            if answer.has_owner:
+                answer.sent_size = answer.settled_size = len(answer.recorder.get_transcript())
+                answer.is_settled |= answer.generation is None
+            previous_outbox, previous_id, answer.has_owner = answer.outbox, answer.stream_id, True
             self._move_answer(answer, table, attach.stream_id)
             previous_outbox.add_message(Cut(previous_id, "superseded"), is_urgent=True)
             answer.attach_number = attach.attach_number
@@ -114,12 +130,39 @@ class AnswerStore:
                 answer.is_delivered = True
             else:
                 answer.busy_deadline = answer.deadline = math.inf
-            table.outbox.send_messages(answer.recorder.build_replay(attach.stream_id, attach.offset))
+            attached, *messages = answer.recorder.build_replay(attach.stream_id, attach.offset)
+            assert isinstance(attached, Attached)
+            attached.unsettled_size = max(0, len(attached.transcript) - answer.settled_size)
+            attached.is_settled = answer.is_settled
+            table.outbox.send_messages([attached, *messages])
+
+    def record_settlement(self, detach: Detach, outbox: Outbox) -> None:
+        """The answer may have finished, or have moved to another worker, while detach was under way."""
+        answer = self._running.get(detach.handle) or self._finished.get(detach.handle)
+        if answer is not None and (answer.outbox, answer.stream_id) == (outbox, detach.stream_id):
+            answer.has_owner, answer.settled_size = False, max(answer.settled_size, detach.settled_size)
+
+    def count_unrecorded_usage(self, abandon: Abandon) -> Abandoned:
+        """An owner may have died unnoticed, so its output counts too. A bill takes one of the two records."""
+        answer = self._running.get(abandon.handle)
+        if answer is None or answer.generation is None or not answer.generation.request.is_streaming:
+            return Abandoned(abandon.stream_id)
+        request, transcript = answer.generation.request, answer.recorder.get_transcript()
+        if not answer.has_owner:
+            transcript = transcript[: answer.sent_size]
+        if len(transcript) <= max(answer.settled_size, request.client_transcript_size or 0):
+            return Abandoned(abandon.stream_id)
+        usage, client_count = count_transcript_usage(
+            request.endpoint, transcript, request.client_transcript_size or 0
+        )
+        return Abandoned(abandon.stream_id, usage, usage.completion_tokens - client_count)
 
     def detach_answer(self, request: Start, *, is_worker_lost: bool) -> bool:
         """Let the generation run without a worker. Return False if no client can reconnect to it."""
         if (answer := self._running.get(request.handle)) is None or not answer.is_replayable:
             return False
+        if answer.has_owner:
+            answer.has_owner, answer.sent_size = False, len(answer.recorder.get_transcript())
         self._move_answer(answer, self, next(self._stream_ids))
         now = self._get_time()
         answer.busy_deadline = now + RECONNECT_GRACE_S

@@ -116,10 +116,6 @@ class RateLimiter:
         allowance.tokens.borrow_tokens(token_count, now)
         usage.token_count += token_count
 
-    def get_mean_output_tokens(self, key: ApiKey) -> float:
-        allowance = self._allowances.get(key.id)
-        return allowance.mean_output_tokens if allowance else INITIAL_OUTPUT_TOKENS
-
     def format_headers(self, key: ApiKey) -> bytes:
         """Call directly after admit_request() or reserve_tokens()."""
         allowance, headers = self._allowances[key.id], b""

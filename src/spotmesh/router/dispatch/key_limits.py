@@ -43,10 +43,9 @@ class KeyLimits:
 
     def track_stream(self, stream: AccountedStream, key: ApiKey, reserved_count: float) -> None:
         if key.tokens_per_minute:
-            stream.on_end = partial(self._settle_stream, key, reserved_count)
+            stream.charged_token_count, stream.on_end = reserved_count, partial(self._settle_stream, key)
 
     def track_reconnect(self, stream: AccountedStream, key: ApiKey) -> None:
-        """The first exchange, perhaps at a router that has died, has kept its reservation."""
         if key.tokens_per_minute:
             stream.on_end = partial(self._settle_reconnect, key)
         if key.has_rate_limit:
@@ -60,15 +59,23 @@ class KeyLimits:
             self.track_stream(stream, key, self._limiter.reserve_tokens(key, *counts))
         return error
 
-    def _settle_stream(self, key: ApiKey, reserved_count: float, stream: AccountedStream) -> None:
-        prompt_count, output_count, _ = count_stream_usage(stream)
-        difference = prompt_count + output_count - reserved_count
+    def _settle_stream(self, key: ApiKey, stream: AccountedStream) -> None:
+        """An engine reads the prompt before its first token, so only an invalid one is free."""
+        (prompt_count, output_count, _), _, _ = count_stream_usage(stream)
+        if not (prompt_count or stream.is_rejected):
+            prompt_count = stream.request.prompt_token_count
+        difference = prompt_count + output_count - stream.charged_token_count
         if stream.finish is None and (stream.handle or stream.is_refused):
+            # The cursors state the reservation as charged.
             difference = max(difference, 0.0)
         self._limiter.settle_tokens(key, difference, output_count if stream.finish else 0, time.monotonic())
 
     def _settle_reconnect(self, key: ApiKey, stream: AccountedStream) -> None:
         """A cursor can be presented many times, so it gives no refund."""
-        reserved_count = min(_get_max_output_count(stream.request), self._limiter.get_mean_output_tokens(key))
-        if (difference := count_stream_usage(stream).completion_tokens - reserved_count) > 0:
+        (prompt_count, output_count, _), client_count, _ = count_stream_usage(stream)
+        difference = prompt_count + output_count - stream.charged_token_count
+        if stream.client_transcript_size is not None:
+            # This is a continuation. Earlier exchanges have charged the prompt and the client's text.
+            difference = min(difference, output_count - client_count)
+        if difference > 0:
             self._limiter.settle_tokens(key, difference, 0, time.monotonic())

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from spotmesh.protocol.frames import Abandon, Attach, Cut
+from spotmesh.protocol.frames import Abandon, Abandoned, Attach, Cut
 from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router import errors
 from spotmesh.router.auth.residency import Residency
@@ -53,11 +53,13 @@ class Reconnector:
             asyncio.get_running_loop().call_soon(self._attach_batch, replica)
         batch.append(stream)
 
-    def abandon_answer(self, reconnect: Reconnect) -> None:
+    def abandon_answer(self, reconnect: Reconnect, on_reply: Callable[[Abandoned], None] | None) -> None:
         cursor = reconnect.cursor
         if stream := self.streams_by_handle.get(cursor.handle):
             stream.cut_exchange()
-        self._request_link(cursor.replica, lambda link: link.send(Abandon(cursor.handle)) if link else None)
+        self._request_link(
+            cursor.replica, lambda link: link.abandon_answer(cursor.handle, on_reply) if link else None
+        )
 
     def get_link(self, replica: ReplicaEntry) -> ReplicaLink | None:
         return next((link for link in self._links if link.entry.slot_id == replica.slot_id), None)

@@ -121,7 +121,9 @@ class ResumeApi:
         )
         cursor = reconnect.cursor
         if reconnect.is_cancel:
-            reconnector.abandon_answer(reconnect)
+            recorder = dispatcher.usage_recorder
+            on_reply = recorder.prepare_cancellation(request, reconnect) if recorder else None
+            reconnector.abandon_answer(reconnect, on_reply)
             connection.respond(200, b"{}")
             return None
         if key is not None and not dispatcher.can_commit(key):

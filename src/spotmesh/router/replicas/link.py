@@ -16,6 +16,8 @@ import msgspec
 
 from spotmesh.protocol.bounds import ReplicaBounds
 from spotmesh.protocol.frames import (
+    Abandon,
+    Abandoned,
     AgentFrame,
     Attach,
     Attached,
@@ -104,6 +106,7 @@ class ReplicaLink(Link[AgentFrame]):
         self._is_authenticated = False
         self._stream_ids = itertools.count(1)
         self._count_callbacks: dict[int, Callable[[Response | Cut], None]] = {}
+        self._abandon_callbacks: dict[int, Callable[[Abandoned], None]] = {}
         self._senders: dict[int, Send] = {}
         self._queued_outputs: dict[int, bytes] = {}
         self._playout = PlayoutBuffer(owner.send_queue.playout_clock, self._queue_outputs)
@@ -187,7 +190,18 @@ class ReplicaLink(Link[AgentFrame]):
 
     def cancel_stream(self, stream: Stream, *, may_reconnect: bool = False) -> None:
         self._detach_stream(stream)
-        self.send(Detach(stream.stream_id) if may_reconnect else Cancel(stream.stream_id))
+        if not may_reconnect:
+            self.send(Cancel(stream.stream_id))
+            return
+        # Until Attached arrives, the transcript is the client's.
+        settled_size = size if (size := len(stream.transcript)) != stream.client_transcript_size else 0
+        self.send(Detach(stream.stream_id, stream.handle, settled_size))
+
+    def abandon_answer(self, handle: bytes, on_reply: Callable[[Abandoned], None] | None) -> None:
+        stream_id = next(self._stream_ids) if on_reply else 0
+        if on_reply:
+            self._abandon_callbacks[stream_id] = on_reply
+        self.send(Abandon(handle, stream_id))
 
     def discard_sender(self, stream: Stream) -> None:
         """Call after a write that the stream's connection has buffered."""
@@ -297,12 +311,17 @@ class ReplicaLink(Link[AgentFrame]):
         if stream := self.streams.get(message.stream_id):
             with stream.isolate_errors():
                 self._apply_stream_message(stream, message)
+        elif isinstance(message, Abandoned):
+            self._abandon_callbacks.pop(message.stream_id)(message)
         elif on_reply := self._count_callbacks.pop(message.stream_id, None):
             on_reply(cast(Response | Cut, message))
 
     def _apply_stream_message(self, stream: Stream, message: StreamMessage) -> None:
         if isinstance(message, Finish):
-            self._detach_stream(stream, needs_transcript=False)
+            # A continuation's entries show how much of its usage the client has supplied.
+            self._detach_stream(
+                stream, needs_transcript=bool(message.usage and stream.client_transcript_size)
+            )
             self.health.record_success()
             stream.commit(message)
         elif isinstance(message, Cut):

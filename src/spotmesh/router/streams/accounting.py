@@ -1,12 +1,13 @@
 """The part of a stream that counters, the request log and usage records see."""
 
+import math
 import time
 from collections.abc import Callable
 
 from spotmesh.protocol.control import RevisionCounts
-from spotmesh.protocol.frames import Finish
+from spotmesh.protocol.frames import Attached, Finish
 from spotmesh.protocol.openai import ApiError, CompletionRequest
-from spotmesh.protocol.usage import UsageOutcome
+from spotmesh.protocol.usage import UsageOutcome, count_transcript_usage
 from spotmesh.router import errors
 from spotmesh.router.auth.rate_limiter import RATE_LIMIT_CODE
 from spotmesh.router.streams.assignment import Assignment
@@ -30,6 +31,8 @@ class AccountedStream(Assignment):
         "_usage_recorder",
         "admitted_at",
         "apply_key_limits",
+        "charged_token_count",
+        "continuation_id",
         "demand_token_count",
         "finish",
         "on_end",
@@ -54,6 +57,10 @@ class AccountedStream(Assignment):
         self.on_end: Callable[[AccountedStream], None] | None = None
         self.apply_key_limits: Callable[[AccountedStream], ApiError | None] | None = None
         """For a continuation with needs_admission."""
+        self.charged_token_count = 0.0
+        """What the key's limit has been charged for this response, by this exchange or by earlier ones."""
+        self.continuation_id = ""
+        """As in UsageRecord."""
         self._error: ApiError | None = None
         self._usage_recorder: UsageRecorder | None = None
 
@@ -70,9 +77,21 @@ class AccountedStream(Assignment):
         """Valid in on_end."""
         return self._error in _REFUSALS
 
+    @property
+    def is_rejected(self) -> bool:
+        """The engine found the request invalid. Valid in on_end."""
+        return self._error is not None and self._error.code == errors.ENGINE_REJECTION_CODE
+
     def start_usage_record(self, recorder: UsageRecorder) -> None:
         self._usage_recorder = recorder
         recorder.count_start()
+
+    def inherit_charge(self, cursor_count: float, attached: Attached) -> None:
+        """Take what earlier exchanges have charged. The transcript must be that of attached."""
+        transcript = self.transcript[: len(self.transcript) - attached.unsettled_size]
+        usage, _ = count_transcript_usage(self.request.endpoint, transcript, self.client_transcript_size or 0)
+        settled_count = (usage.prompt_tokens or self.request.prompt_token_count) + usage.completion_tokens
+        self.charged_token_count = math.inf if attached.is_settled else max(cursor_count, settled_count)
 
     def count_event(self, name: str) -> None:
         self._counters.totals["flex_" + name if self.request.is_flex else name] += 1

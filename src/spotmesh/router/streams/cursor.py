@@ -91,6 +91,9 @@ class Cursor(msgspec.Struct, array_like=True, gc=False):
     created: int
     issued_at: int
     fields: ParsedFields | None = None
+    continuation_id: str = ""
+    charged_token_count: float = 0.0
+    """Both as in AccountedStream."""
 
 
 class Receipt(msgspec.Struct, array_like=True, gc=False):

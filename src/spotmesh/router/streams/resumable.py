@@ -37,6 +37,7 @@ from spotmesh.router.streams.cursor import (
 from spotmesh.router.streams.envelope_stream import EnvelopeStream, ResumeRegistry
 from spotmesh.router.streams.stream import State, StreamLink, StreamOwner
 
+CONTINUATION_ID_BYTES = 6
 MAX_COMMIT_RECONNECTS = 2
 """A client takes heartbeats for progress, so it would otherwise follow commit timeouts forever."""
 CONTINUATION_CLAIM_TIMEOUT_S = 2.5
@@ -94,6 +95,9 @@ class ResumableStream(EnvelopeStream):
         self.is_resume, self._ttft_s, self.client_transcript_size = True, 0.0, len(self.transcript)
         self.is_attach_only, self.is_awaiting_replica = reconnect.is_attach_only, True
         self._cursor, self.needs_admission = cursor, reconnect.age_s > MAX_CURRENT_AGE_S
+        # Only a response's first continuation may use the rest of its reservation.
+        self.charged_token_count = 0.0 if cursor.continuation_id else cursor.charged_token_count
+        self.continuation_id = secrets.token_hex(CONTINUATION_ID_BYTES)
         self._registry.streams_by_handle[cursor.handle] = self
 
     def claim(self, key: RequestKey) -> None:
@@ -121,7 +125,15 @@ class ResumableStream(EnvelopeStream):
             self._registry.streams_by_handle[self.handle] = self
             fields, now = extract_fields(self.request, self._binding), int(time.time())
             self._cursor = Cursor(
-                self.handle, link.entry, link.revision, self.completion_id, self.created, now, fields
+                self.handle,
+                link.entry,
+                link.revision,
+                self.completion_id,
+                self.created,
+                now,
+                fields,
+                self.continuation_id,
+                self.charged_token_count,
             )
             text = self._codec.encode_cursor(self._cursor, self._binding)
         chunk = format_chunk(CURSOR_PREFIX + text + BLOCK_END)
@@ -141,6 +153,9 @@ class ResumableStream(EnvelopeStream):
     def accept_replay(self, attached: Attached) -> None:
         self.transcript[:], self.client_transcript_size = attached.transcript, attached.client_transcript_size
         self.is_awaiting_replica = self.needs_admission = False
+        assert self.reconnect is not None
+        self.continuation_id = self.reconnect.cursor.continuation_id
+        self.inherit_charge(self.reconnect.cursor.charged_token_count, attached)
         self._counters.totals["replays"] += 1
         if self._attempt:
             # The claim only deters duplicates. An earlier exchange of this response may hold the commit.

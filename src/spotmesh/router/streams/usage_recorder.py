@@ -2,14 +2,17 @@
 
 import itertools
 import time
+from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 import msgspec
 
-from spotmesh.protocol.openai import ApiError, CompletionRequest
+from spotmesh.protocol.frames import Abandoned
+from spotmesh.protocol.openai import BYTES_PER_TOKEN, ApiError, CompletionRequest
 from spotmesh.protocol.usage import TokenUsage, UsageOutcome, UsageRecord, count_transcript_usage
 from spotmesh.router.http import routes
 from spotmesh.router.http.request_reader import HttpRequest
+from spotmesh.router.streams.cursor import Reconnect
 from spotmesh.router.telemetry import usage_buffer as ring
 from spotmesh.router.telemetry.request_log import format_key_id
 
@@ -21,24 +24,27 @@ MAX_TENANT_LENGTH = 256
 _encode_json = msgspec.json.Encoder().encode
 
 
-def _estimate_usage(stream: "AccountedStream") -> TokenUsage:
-    """Count what has reached this router. Text that the client supplied may be forged, so it is left out."""
-    request, client_size = stream.request, stream.client_transcript_size or 0
-    if finish := stream.finish:
+def count_stream_usage(stream: "AccountedStream") -> tuple[TokenUsage, int, bool]:
+    """Return the counts from the response's start, for the usage record and the key's limit alike.
+
+    Also return the completion_tokens that the client supplied, and whether prompt_tokens is an estimate.
+    """
+    request, finish, client_size = stream.request, stream.finish, stream.client_transcript_size or 0
+    usage, client_count = TokenUsage(), 0
+    if client_size or not finish:
+        if stream.link is not None:
+            stream.link.update_transcripts()
+        if not (finish or stream.is_served or len(stream.transcript) > client_size):
+            return usage, 0, True
+        usage, client_count = count_transcript_usage(request.endpoint, stream.transcript, client_size)
+    if finish:
         # Agents of 0.3.0 send only the counts of their own engine.
-        prompt_tokens = finish.prompt_tokens or request.prompt_token_count
-        return TokenUsage(prompt_tokens, finish.completion_tokens, finish.cached_tokens or 0)
-    if stream.link is not None:
-        stream.link.update_transcripts()
-    if not (stream.is_served or len(stream.transcript) > client_size):
-        return TokenUsage()
-    usage = count_transcript_usage(request.endpoint, stream.transcript[client_size:])
-    return usage if usage.prompt_tokens else usage._replace(prompt_tokens=request.prompt_token_count)
-
-
-def count_stream_usage(stream: "AccountedStream") -> TokenUsage:
-    reported_usage = stream.finish and stream.finish.usage
-    return TokenUsage(*reported_usage) if reported_usage else _estimate_usage(stream)
+        usage = finish.usage or TokenUsage(
+            finish.prompt_tokens, finish.completion_tokens, finish.cached_tokens or 0
+        )
+    if usage.prompt_tokens:
+        return usage, client_count, False
+    return usage._replace(prompt_tokens=request.prompt_token_count), client_count, True
 
 
 class UsageRecorder:
@@ -53,7 +59,10 @@ class UsageRecorder:
     def record_stream(self, stream: "AccountedStream", outcome: UsageOutcome, error_code: str | None) -> None:
         """Call before the completion marker is written, so that no client has an answer without a record."""
         request, reported_usage = stream.request, stream.finish and stream.finish.usage
-        prompt_tokens, completion_tokens, cached_tokens = reported_usage or _estimate_usage(stream)
+        usage, client_count, is_prompt_estimate = count_stream_usage(stream)
+        prompt_tokens, completion_tokens, cached_tokens = usage
+        # A receipt repeats the counts of the exchange that issued it.
+        is_sent = request.choice_count and (request.is_streaming or outcome == "completed")
         ttft_s = None if stream.reconnect_count else stream.ttft_s
         # Positional arguments and whole milliseconds take half the time of keywords and round().
         record = UsageRecord(
@@ -64,7 +73,7 @@ class UsageRecorder:
             format_key_id(request.api_key_id),
             request.key_name,
             request.endpoint,
-            outcome,
+            "failed" if outcome == "refused" and prompt_tokens else outcome,
             error_code,
             request.traceparent or None,
             request.user[:MAX_TENANT_LENGTH],
@@ -79,9 +88,31 @@ class UsageRecorder:
             int((time.monotonic() - stream.admitted_at) * 1000) / 1000,
             stream.resume_count,
             stream.reconnect_count,
+            is_prompt_estimate,
+            stream.continuation_id,
+            max(0, completion_tokens - client_count) if is_sent else 0,
         )
         self._append_record(record, self._buffer.capacity)
         self._counters[ring.ENDED_COUNT] += 1
+
+    def prepare_cancellation(self, request: HttpRequest, reconnect: Reconnect) -> Callable[[Abandoned], None]:
+        """Return a function that records the output which a replica had sent to a worker that is lost."""
+        cursor, fields = reconnect.cursor, reconnect.cursor.fields
+        record = self._create_record(cursor.completion_id, request, "cancelled", None)
+        record.is_estimate, record.continuation_id = True, cursor.continuation_id
+        record.region, record.revision = cursor.replica.region, cursor.revision
+        record.tenant = fields.user if fields else ""
+        record.is_flex = request.api_key.is_flex or bool(fields and fields.is_flex)
+        estimated_count = fields.prompt_token_count if fields else len(reconnect.body) // BYTES_PER_TOKEN
+
+        def record_output(reply: Abandoned) -> None:
+            if reply.usage is not None:
+                prompt_tokens, record.completion_tokens, record.cached_tokens = reply.usage
+                record.prompt_tokens = prompt_tokens or estimated_count
+                record.is_prompt_estimate, record.sent_tokens = not prompt_tokens, reply.sent_token_count
+                self._append_record(record, self._buffer.capacity)
+
+        return record_output
 
     def record_request(
         self,
@@ -92,11 +123,18 @@ class UsageRecorder:
         is_flex: bool,
     ) -> None:
         """For one without a stream. These may fill only half of the buffer, so they displace no tokens."""
-        worker_id = self._buffer.worker_id
-        record = UsageRecord(
-            f"{worker_id}.{next(self._request_numbers)}",
+        record_id = f"{self._buffer.worker_id}.{next(self._request_numbers)}"
+        record = self._create_record(record_id, request, outcome, error)
+        record.tenant, record.is_flex = completion.user[:MAX_TENANT_LENGTH] if completion else "", is_flex
+        self._append_record(record, self._buffer.capacity // 2)
+
+    def _create_record(
+        self, record_id: str, request: HttpRequest, outcome: UsageOutcome, error: ApiError | None
+    ) -> UsageRecord:
+        return UsageRecord(
+            record_id,
             int(time.time() * 1000) / 1000,
-            worker_id,
+            self._buffer.worker_id,
             request.request_id.decode(),
             format_key_id(request.api_key.id),
             request.api_key.name,
@@ -104,10 +142,7 @@ class UsageRecorder:
             outcome,
             error.code if error else None,
             routes.get_traceparent(request.headers) or None,
-            completion.user[:MAX_TENANT_LENGTH] if completion else "",
-            is_flex,
         )
-        self._append_record(record, self._buffer.capacity // 2)
 
     def _append_record(self, record: UsageRecord, max_size: int) -> None:
         if not self._buffer.append_line(_encode_json(record) + b"\n", max_size):

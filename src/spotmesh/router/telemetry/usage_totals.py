@@ -1,5 +1,6 @@
 """Sums usage files into a bill. Performs no I/O."""
 
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 
@@ -20,12 +21,48 @@ def _rank_record(record: UsageRecord) -> tuple[bool, int, int]:
     return is_completed, record.reconnect_count if is_completed else 0, token_count
 
 
+class _Exchanges:
+    """What the records of one response prove about its usage, whatever a client wrote into a transcript."""
+
+    __slots__ = ("_max_cached_tokens", "_min_completion_tokens", "_min_prompt_tokens", "_sent_counts")
+
+    def __init__(self) -> None:
+        self._min_prompt_tokens = self._min_completion_tokens = 0
+        self._max_cached_tokens = sys.maxsize
+        self._sent_counts: dict[str, int] = {}
+        """By continuation_id."""
+
+    def add_record(self, record: UsageRecord) -> None:
+        if not record.is_prompt_estimate:
+            self._min_prompt_tokens = max(self._min_prompt_tokens, record.prompt_tokens)
+        if record.outcome == "completed":
+            self._max_cached_tokens = min(self._max_cached_tokens, record.cached_tokens)
+        if record.sent_tokens or record.outcome == "completed":
+            self._min_completion_tokens = max(self._min_completion_tokens, record.completion_tokens)
+        if record.prompt_tokens:
+            earlier_count = self._sent_counts.get(record.continuation_id, 0)
+            self._sent_counts[record.continuation_id] = max(earlier_count, record.sent_tokens)
+
+    def correct_usage(self, usage: TokenUsage) -> TokenUsage:
+        """A failure can lose what one answer had sent, so the longest is left out of the sum."""
+        if not any(self._sent_counts):
+            return usage
+        sent_count = sum(self._sent_counts.values()) - max(self._sent_counts.values())
+        return TokenUsage(
+            max(usage.prompt_tokens, self._min_prompt_tokens),
+            max(usage.completion_tokens, self._min_completion_tokens, sent_count),
+            min(usage.cached_tokens, self._max_cached_tokens),
+        )
+
+
 class UsageTotals:
     """Lines may come in any order, and more than once."""
 
     def __init__(self) -> None:
         self.records: dict[str, UsageRecord] = {}
-        """By ID, the one record that counts."""
+        """By ID, the one record that counts. get_usage() has its counts."""
+        self._exchanges: dict[str, _Exchanges] = {}
+        """By ID, if it has several records."""
         self.losses: dict[str, WorkerLosses] = {}
         self.damaged_line_count = 0
         self._last_times: dict[str, float] = {}
@@ -40,12 +77,23 @@ class UsageTotals:
                 continue
             self._last_times[item.worker] = max(item.time, self._last_times.get(item.worker, 0.0))
             if isinstance(item, UsageRecord):
-                self.records[item.id] = max(self.records.get(item.id, item), item, key=_rank_record)
+                self._add_record(item)
             else:
                 earlier = self.losses.get(item.worker, item)
                 self.losses[item.worker] = max(
                     earlier, item, key=lambda each: (each.has_ended, each.dropped_count)
                 )
+
+    def _add_record(self, record: UsageRecord) -> None:
+        if (earlier := self.records.setdefault(record.id, record)) != record:
+            exchanges = self._exchanges.setdefault(record.id, _Exchanges())
+            exchanges.add_record(earlier)
+            exchanges.add_record(record)
+            self.records[record.id] = max(earlier, record, key=_rank_record)
+
+    def get_usage(self, record: UsageRecord) -> TokenUsage:
+        usage = TokenUsage(record.prompt_tokens, record.completion_tokens, record.cached_tokens)
+        return exchanges.correct_usage(usage) if (exchanges := self._exchanges.get(record.id)) else usage
 
     def list_open_workers(self) -> dict[str, float]:
         """Return the time of the last line of each worker that still runs, or whose machine has failed."""
@@ -59,5 +107,5 @@ class UsageTotals:
         for record in self.records.values():
             if start_time <= record.time < end_time:
                 totals = groups[tuple(getattr(record, field) for field in fields)]
-                totals.update({name: getattr(record, name) for name in TokenUsage._fields}, requests=1)
+                totals.update(self.get_usage(record)._asdict(), requests=1)
         return groups
