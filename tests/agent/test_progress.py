@@ -209,14 +209,14 @@ def test_comments_do_not_extend_a_long_prefill(has_work_reports, duration_s):
     assert engine.run(1) == 0
 
 
-@pytest.mark.xfail(reason="known-12", strict=True)
+@pytest.mark.xfail(reason="known-12", strict=True, raises=AssertionError)
 def test_engine_without_work_reports_is_not_hung_before_its_first_comment():
     engine = Engine()
     engine.add_prompt("short", 1)
     assert engine.run(1) == 1
 
 
-@pytest.mark.xfail(reason="known-30", strict=True)
+@pytest.mark.xfail(reason="known-30", strict=True, raises=AssertionError)
 def test_streams_that_another_requests_long_prefill_pauses_may_move():
     engine = Engine(2)
     engine.run(1, 32)
@@ -246,7 +246,13 @@ def read_prompt(engine, step_token_counts, step_s):
 
 @pytest.mark.parametrize("step_s", [0.25, 5])
 @pytest.mark.parametrize(
-    "queued_count", [1000, pytest.param(100_000, marks=pytest.mark.xfail(reason="streams-2", strict=True))]
+    "queued_count",
+    [
+        1000,
+        pytest.param(
+            100_000, marks=pytest.mark.xfail(reason="streams-2", strict=True, raises=AssertionError)
+        ),
+    ],
 )
 def test_hang_between_the_batches_of_a_long_prompt_is_noticed_after_a_few_of_their_durations(
     step_s, queued_count
@@ -291,7 +297,7 @@ def test_steps_that_are_not_full_batches_do_not_bound_the_next():
     assert engine.run(60) == 1
 
 
-@pytest.mark.xfail(reason="streams-2", strict=True)
+@pytest.mark.xfail(reason="streams-2", strict=True, raises=AssertionError)
 def test_hang_during_a_long_prompt_is_noticed_without_that_prompts_progress():
     engine = Engine(2)
     engine.meter.has_work_reports = True

@@ -234,7 +234,11 @@ async def test_fetch_of_node_sees_the_cut_behind_a_proxy_that_adds_connection_cl
     output = await cut_stream_of_fetch(tmp_path, proxy, None)
     # Not strict: a Node with undici 6.26, 7.26, 8.3 or later passes.
     request.applymarker(
-        pytest.mark.xfail(reason="clients-lead-nginx: older fetch ignores a missing last chunk")
+        pytest.mark.xfail(
+            reason="clients-lead-nginx: older fetch ignores a missing last chunk",
+            raises=AssertionError,
+            strict=False,
+        )
     )
     assert output == b"raised\n"
 
@@ -269,7 +273,7 @@ async def test_reload_moves_clients_and_sends_fetch_no_connection_close(proxy, i
 async def test_half_closed_client_gets_its_answer(request, tmp_path, proxy):
     if "haproxy" in request.node.name:
         reason = "requests-6: HAProxy takes a half-close for a disconnect"
-        request.applymarker(pytest.mark.xfail(reason=reason))
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
 
     def exchange():
         with send_request(tmp_path, proxy[2], 30) as client:
@@ -283,7 +287,8 @@ async def test_half_closed_client_gets_its_answer(request, tmp_path, proxy):
 @pytest.mark.parametrize("proxy", ["haproxy"], indirect=True)
 @pytest.mark.parametrize("haproxy_config", [HAPROXY_CONFIG.replace("server 630s", "server 2s")], ids=["2s"])
 @pytest.mark.parametrize(
-    "prompt_size", [1, pytest.param(20_000, marks=pytest.mark.xfail(reason="requests-9"))]
+    "prompt_size",
+    [1, pytest.param(20_000, marks=pytest.mark.xfail(reason="requests-9", raises=TimeoutError, strict=True))],
 )
 async def test_stream_of_a_frozen_router_ends(proxy, prompt_size):
     _, session, _, _ = proxy

@@ -122,7 +122,9 @@ def test_disk_without_recovery_ids_adopts_none_from_another_generation_or_from_t
         assert find_missing_recovery_ids(disks[0], reports) == expected
 
 
-@pytest.mark.xfail(reason="recovery-3: a member of ce442ee restarted the recovered store", strict=True)
+@pytest.mark.xfail(
+    reason="recovery-3: a member of ce442ee restarted the recovered store", strict=True, raises=AssertionError
+)
 def test_store_that_an_earlier_release_restarted_after_a_recovery_restarts_unattended():
     disks = [replace(create_disk(10**6, 1, 9), recovery_ids=(7,)), *[create_disk(10**6 + 1, 2, 20)] * 2]
     reports = {name: Report(name, disk) for name, disk in zip(NAMES, disks, strict=True)}

@@ -369,7 +369,7 @@ def test_recovery_names_a_slow_member_that_may_hold_the_only_copy_of_a_write(mon
     run_world(0, operate)
 
 
-@pytest.mark.xfail(reason="known-23", strict=True)
+@pytest.mark.xfail(reason="known-23", strict=True, raises=AssertionError)
 def test_majority_restarts_unattended_while_one_member_stays_down():
     async def operate(world):
         await world.kill_all_members()

@@ -463,7 +463,7 @@ async def test_invalid_request_that_breaks_its_stream_is_not_a_failure_of_the_en
     assert outcome[0] == 400 and outcome[1]["error"]["message"] == "invalid schema"
 
 
-@pytest.mark.xfail(reason="known-29", strict=True)
+@pytest.mark.xfail(reason="known-29", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("fields", [{"n": 2}, {"logprobs": True}])
 async def test_stream_with_several_choices_or_log_probabilities_resumes(fields):
     async with open_server(is_vllm=True, script="So it is") as (server, engine):
@@ -494,7 +494,12 @@ async def test_token_ids_whose_text_the_engine_had_not_sent_are_withdrawn():
 
 @pytest.mark.parametrize(
     "reads_enable_thinking",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="connectors-9", strict=True))],
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(reason="connectors-9", strict=True, raises=AssertionError)
+        ),
+    ],
 )
 async def test_sampled_answer_resumes_although_the_engine_mislabels_its_continuation(reads_enable_thinking):
     body = build_body("chat")

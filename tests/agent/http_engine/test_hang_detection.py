@@ -96,7 +96,9 @@ async def test_stream_that_queues_behind_whole_replies_is_not_a_hang(tmp_path, m
         ("/slots", "is_hung"),
         ("/metrics", "is_hung"),
         (None, "is_stopped"),
-        pytest.param(None, "is_hung", marks=pytest.mark.xfail(reason="known-2", strict=False)),
+        pytest.param(
+            None, "is_hung", marks=pytest.mark.xfail(reason="known-2", strict=True, raises=TimeoutError)
+        ),
     ],
 )
 async def test_engine_that_hangs_with_only_whole_replies_is_noticed(tmp_path, monkeypatch, source, fault):

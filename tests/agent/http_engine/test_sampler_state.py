@@ -103,7 +103,7 @@ async def test_replay_that_differs_is_an_error_if_a_continuation_would_lose_stat
     assert (resumed.outcome.result(), get_early_bytes(resumed)) == ("not_resumable", get_early_bytes(cut))
 
 
-@pytest.mark.xfail(reason="known-29", strict=True)
+@pytest.mark.xfail(reason="known-29", strict=True, raises=AssertionError)
 async def test_sampled_stream_with_a_presence_penalty_resumes():
     async with open_server(is_vllm=True, script="So it is") as (server, engine):
         await check_every_cut(server, engine, "chat", build_body("chat", presence_penalty=1, temperature=1))
@@ -131,7 +131,7 @@ async def test_default_penalty_is_assumed_if_the_server_refuses_the_probe(endpoi
         await check_every_cut(server, engine, endpoint, build_body(endpoint, temperature=0))
 
 
-@pytest.mark.xfail(reason="answers-3", strict=True)
+@pytest.mark.xfail(reason="answers-3", strict=True, raises=AssertionError)
 async def test_deterministic_stream_with_a_presence_penalty_resumes_without_a_replay():
     async with open_server(is_vllm=True, script=" a" * 200) as (server, engine):
         server.cut_counts = [190]

@@ -85,7 +85,7 @@ def test_silence_long_after_an_earlier_one_starts_a_successor_at_once(start_worl
     world.run_until(lambda: len(world.list_machines()) > machine_count, 8)
 
 
-@pytest.mark.xfail(reason="known-27", strict=True)
+@pytest.mark.xfail(reason="known-27", strict=True, raises=AssertionError)
 def test_full_fleet_regains_its_floor_while_replicas_and_a_router_are_silent(start_world):
     world = start_world(build_single_cloud_config(4, 2, min_ready_replicas=4, max_replicas=4))
     world.routers.clear()

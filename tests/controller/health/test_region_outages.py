@@ -94,7 +94,9 @@ def test_floor_returns_beside_a_region_that_flaps_together_with_its_router(start
     world.run_until(lambda: not any(machine.is_running for machine in machines), 20)
 
 
-@pytest.mark.xfail(reason="fleets-2: the loss of the whole fleet looks the same", strict=True)
+@pytest.mark.xfail(
+    reason="fleets-2: the loss of the whole fleet looks the same", strict=True, raises=AssertionError
+)
 def test_outage_between_a_healthy_fleet_and_the_controllers_site_buys_no_machine(start_world):
     world = start_world(build_single_cloud_config(6, 3, min_ready_replicas=6))
     for machine in world.list_machines():

@@ -225,7 +225,7 @@ def test_flush_interval_recovers_within_a_second_of_a_long_tick(worker):
     assert worker.model.flush_interval_s <= SMOOTH_INTERVAL_S
 
 
-@pytest.mark.xfail(reason="known-48: they reach 73 ms", strict=True)
+@pytest.mark.xfail(reason="known-48: they reach 73 ms", strict=True, raises=AssertionError)
 def test_overload_without_batching_keeps_gaps_within_two_token_intervals(monkeypatch):
     worker = SimulatedWorker(monkeypatch, smooth_interval_s=0)
     worker.run(60, SATURATING_RATE)
@@ -243,14 +243,14 @@ def test_overload_without_batching_has_no_longer_gaps_than_the_rated_load(monkey
     assert max(worker.gaps_s) < 1.05 * max(rated.gaps_s)
 
 
-@pytest.mark.xfail(reason="known-9", strict=True)
+@pytest.mark.xfail(reason="known-9", strict=True, raises=AssertionError)
 def test_starved_worker_keeps_gaps_within_a_second(worker):
     worker.run(30, PEAK_RATE)
     worker.run(30, PEAK_RATE, cpu_share=0.12)
     assert max(worker.gaps_s) <= 1
 
 
-@pytest.mark.xfail(reason="known-22", strict=True)
+@pytest.mark.xfail(reason="known-22", strict=True, raises=AssertionError)
 def test_surge_below_the_rated_load_keeps_streams_smooth(worker):
     worker.run(60, PEAK_RATE / 4, cost_factor=3)
     worker.run(60, 1.2 * PEAK_RATE, cost_factor=3)

@@ -73,7 +73,7 @@ def test_long_prompt_that_ends_before_its_start_leaves_the_replica_free(tmp_path
             assert [(link.load.prefill_wait_s, link.load.stream_count) for link in each.links] == [(0, 0)]
 
 
-@pytest.mark.xfail(reason="known-17", strict=True)
+@pytest.mark.xfail(reason="known-17", strict=True, raises=AssertionError)
 def test_long_prompts_of_two_far_workers_for_one_idle_replica_are_served_or_refused_in_time(tmp_path):
     with simulate_data_plane(tmp_path, 1, longest_round_trip_s=0.23, prefill_tokens_per_s=1000) as plane:
         workers = [plane.add_worker([0.23]) for _ in range(2)]
@@ -83,7 +83,8 @@ def test_long_prompts_of_two_far_workers_for_one_idle_replica_are_served_or_refu
 
 
 @pytest.mark.parametrize(
-    "replica_count", [2, pytest.param(1, marks=pytest.mark.xfail(reason="known-18", strict=True))]
+    "replica_count",
+    [2, pytest.param(1, marks=pytest.mark.xfail(reason="known-18", strict=True, raises=AssertionError))],
 )
 def test_requests_do_not_wait_behind_a_wrongly_predicted_hit(tmp_path, replica_count):
     with simulate_data_plane(tmp_path, replica_count, prefill_tokens_per_s=1000) as plane:

@@ -354,7 +354,13 @@ async def test_hang_up_before_any_response_cancels_the_generation(tmp_path, has_
 
 @pytest.mark.parametrize("is_streaming", [False, True])
 @pytest.mark.parametrize(
-    "signal", ["fin", pytest.param("close_notify", marks=pytest.mark.xfail(reason="known-35"))]
+    "signal",
+    [
+        "fin",
+        pytest.param(
+            "close_notify", marks=pytest.mark.xfail(reason="known-35", raises=AssertionError, strict=True)
+        ),
+    ],
 )
 async def test_half_closed_tls_client_gets_its_answer(tmp_path, is_streaming, signal):
     def exchange():

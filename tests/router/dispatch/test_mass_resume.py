@@ -79,7 +79,9 @@ def test_streams_may_end_while_they_wait_for_their_batch(plane, caplog):
     assert not any(replica.stream_count for replica in plane.replicas)
 
 
-@pytest.mark.xfail(reason="known-10, known-22: a flood is read in order of arrival", strict=True)
+@pytest.mark.xfail(
+    reason="known-10, known-22: a flood is read in order of arrival", strict=True, raises=AssertionError
+)
 async def test_request_just_after_the_retries_of_all_timed_out_streams_is_read_in_time(monkeypatch):
     def send_requests(count):
         def refuse_requests():

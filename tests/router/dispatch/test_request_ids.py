@@ -110,7 +110,9 @@ async def test_behind_a_tcp_proxy_only_a_stream_that_is_still_read_uses_up_its_i
         assert (await plane.exchange(request)).split()[1] == (b"409" if is_half_close else b"200")
 
 
-@pytest.mark.xfail(reason="partitions-5: the answer ends before TCP has timed out", raises=AssertionError)
+@pytest.mark.xfail(
+    reason="partitions-5: the answer ends before TCP has timed out", raises=AssertionError, strict=False
+)
 async def test_id_of_a_client_that_vanishes_just_before_the_end_can_be_retried(tmp_path):
     request = format_request({"prompt": "a", "max_tokens": 1}, headers="Idempotency-Key: id\r\n")
     async with start_data_plane(tmp_path) as plane:

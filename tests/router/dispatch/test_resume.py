@@ -468,7 +468,11 @@ async def test_new_request_leaves_idle_engines_that_have_hung_for_one_that_works
             await stream.close()
 
 
-@pytest.mark.xfail(reason="known-3: it cannot be told from a request that hangs engines")
+@pytest.mark.xfail(
+    reason="known-3: it cannot be told from a request that hangs engines",
+    raises=openai.InternalServerError,
+    strict=True,
+)
 async def test_new_request_survives_three_engines_that_had_already_hung(tmp_path):
     def hang_or_answer(generation):
         if sum(len(engine.requests) for engine in engines) > 3:

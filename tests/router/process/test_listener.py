@@ -450,7 +450,7 @@ async def test_half_closed_client_that_waited_for_its_accept_gets_a_refusal():
     assert reply.startswith(b"HTTP/1.1 503") and b"Retry-After" in reply
 
 
-@pytest.mark.xfail(reason="known-21: handshakes are served in order")
+@pytest.mark.xfail(reason="known-21: handshakes are served in order", raises=AssertionError, strict=False)
 async def test_response_does_not_wait_for_a_storm_of_handshakes(tls_contexts):
     client_tls, client_context = tls_contexts
     outgoing = ssl.MemoryBIO()
