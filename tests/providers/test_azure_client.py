@@ -55,6 +55,15 @@ async def test_request_names_the_market_the_size_and_the_reservation(azure):
     assert spot["securityProfile"]["uefiSettings"]["secureBootEnabled"] is False
 
 
+async def test_host_names_in_the_networks_dns_reveal_no_part_of_a_slot_id(azure):
+    provider, host_names = azure.create_provider(), set()
+    for _ in range(2):
+        identity, vm = await launch_vm(azure, provider)
+        host_names.add(host_name := vm.body["properties"]["osProfile"]["computerName"])
+        assert not any(identity.slot_id[index : index + 12] in host_name for index in range(40))
+    assert len(host_names) == 2
+
+
 @pytest.mark.parametrize("fault", ["lost_reply", 429, 500, 503])
 async def test_create_is_sent_once(azure, fault):
     provider = azure.create_provider()

@@ -14,6 +14,14 @@ def create_name_prefix(service_name: str, location: str) -> str:
     return f"sm-{hashlib.sha256(f'{service_name}/{location}'.encode()).hexdigest()[:8]}-"
 
 
+def derive_host_name(vm_name: str) -> str:
+    """The network's DNS shows every host name to all machines, so it must not reveal vm_name.
+
+    The replicas' shared identity may delete any machine whose name it knows, but may list none.
+    """
+    return f"sm-{hashlib.sha256(vm_name.encode()).hexdigest()[:24]}"
+
+
 def format_disk_name(vm_name: str) -> str:
     return f"{vm_name}-os"
 

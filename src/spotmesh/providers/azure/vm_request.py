@@ -4,14 +4,12 @@ import base64
 from typing import Any
 
 from spotmesh.providers.agent_unit import create_install_script, format_command
-from spotmesh.providers.azure.identity import format_disk_name
+from spotmesh.providers.azure.identity import derive_host_name, format_disk_name
 from spotmesh.providers.azure.options import REGIONAL_ZONE, AzureOptions
 from spotmesh.providers.base import LaunchRequest
 from spotmesh.providers.tags import create_offering_tags, create_tags
 
 ADMIN_USER = "azureuser"
-MAX_HOST_NAME_LENGTH = 63
-"""That of a DNS label. Python cannot resolve a longer host name."""
 
 
 def create_custom_data(request: LaunchRequest, options: AzureOptions) -> str:
@@ -73,7 +71,7 @@ def _create_storage_profile(name: str, options: AzureOptions) -> dict[str, Any]:
 def _create_os_profile(name: str, request: LaunchRequest, options: AzureOptions) -> dict[str, Any]:
     key_path = f"/home/{ADMIN_USER}/.ssh/authorized_keys"
     return {
-        "computerName": name[:MAX_HOST_NAME_LENGTH],
+        "computerName": derive_host_name(name),
         "adminUsername": ADMIN_USER,
         "customData": base64.b64encode(create_custom_data(request, options).encode()).decode(),
         "linuxConfiguration": {
