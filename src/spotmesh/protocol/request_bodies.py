@@ -5,6 +5,7 @@ estimate of its tokens, and identify the prefix that an engine may have cached.
 """
 
 import array
+import re
 from collections.abc import Collection, Iterable
 from operator import attrgetter
 from typing import TYPE_CHECKING, Annotated, Any, ClassVar
@@ -24,14 +25,23 @@ MAX_ITEMS = 20_000
 MAX_MEDIA_PARTS = 1000
 _MEDIA_PLACEHOLDER = bytes(MEDIA_PART_BYTES)
 _NULL_SIZE = len(b"null")
-BILLING_PREFIX = "x-anthropic-billing-header:"
-"""Claude Code starts its system prompt with such a block, which differs between turns."""
+_BILLING_HEADER = re.compile(r"x-anthropic-billing-header:(?:(?: ?\w+=[^;\s]*;)+|.*)\r?\n?")
+_MAX_BILLING_HEADER_LENGTH = 1024
 
 _SCHEMA_FIELDS = ("response_format", "text", "output_format", "output_config")
 """Some templates, such as gpt-oss's, show the schema of a structured answer to the model."""
 
 _TokenId = Annotated[int, msgspec.Meta(ge=0, lt=256**BYTES_PER_TOKEN)]
 _Bounded = msgspec.Meta(max_length=MAX_ITEMS)
+
+
+def remove_billing_header(system_text: str) -> str:
+    """Claude Code starts its system prompt with this header, which differs between turns.
+
+    A gateway may join the blocks of that prompt, even without a separator.
+    """
+    match = _BILLING_HEADER.match(system_text, 0, _MAX_BILLING_HEADER_LENGTH)
+    return system_text[match.end() :] if match else system_text
 
 
 class _Source(msgspec.Struct, gc=False):
@@ -112,7 +122,7 @@ class _ContentEncoder:
         # The two names of the reasoning are alternatives, and some clients send both.
         reasoning = max(part.reasoning_content, part.reasoning, key=len)
         self._pieces += _list_present_values((*_get_annotations(part), reasoning))
-        if part.text and not part.text.startswith(BILLING_PREFIX):
+        if part.text:
             self._pieces.append(part.text.encode())
         source = part.source if isinstance(part.source, _Source) else _NO_SOURCE
         contents = part.thinking, part.summary, part.content, part.output, source.content
@@ -317,4 +327,7 @@ class MessagesBody(Body, gc=False):
         return (self.metadata and self.metadata.user_id) or ""
 
     def get_segments(self) -> tuple[list[bytes], int]:
-        return self._get_conversation_segments(self.system, self.messages or [])
+        system = [_Part(text=self.system)] if isinstance(self.system, str) and self.system else self.system
+        if isinstance(system, list) and system and (text := system[0].text):
+            system = [msgspec.structs.replace(system[0], text=remove_billing_header(text)), *system[1:]]
+        return self._get_conversation_segments(system, self.messages or [])

@@ -126,3 +126,11 @@ def test_every_field_that_an_engine_renders_counts_once_as_prompt(endpoint, fiel
 def test_template_options_do_not_change_a_conversations_opening():
     request = parse_fields("chat", messages=[QUESTION], chat_template_kwargs={"enable_thinking": False})
     assert request.segments[: request.opening_count] == [b"question"]
+
+
+@pytest.mark.parametrize("endpoint", ["chat", "messages"])
+def test_text_that_begins_with_the_billing_header_is_counted(endpoint):
+    text = "x-anthropic-billing-header: cc_version=2;\n" + "word " * 800
+    messages = [{"role": "user", "content": [{"type": "text", "text": text}]}]
+    assert parse_fields(endpoint, messages=messages).prompt_token_count > 1000
+    assert parse_fields("messages", system=[{"text": text}], messages=[QUESTION]).prompt_token_count > 1000

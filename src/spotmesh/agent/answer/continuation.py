@@ -10,7 +10,8 @@ from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import Prefix
 
 CONTINUATION_FIELDS = {"continue_final_message": True, "add_generation_prompt": False, "echo": False}
-NO_THINKING_OPTIONS = {"enable_thinking": False, "thinking": False}
+THINKING_OPTIONS = {"enable_thinking": True, "thinking": True}
+NO_THINKING_OPTIONS = dict.fromkeys(THINKING_OPTIONS, False)
 _MAX_TOKEN_LENGTH = 64
 
 

@@ -96,8 +96,9 @@ def parse_answer_request(start: Start, traits: EngineTraits, max_tokens: int | N
     removes_stop_text = (
         bool(stop_strings) and traits.delays_text_for_stop and not fields.get("include_stop_str_in_output")
     )
-    # llama.cpp repeats a prefill in a whole reply, but not in a stream.
-    differs_from_stream = has_prefill or (bool(stop_strings) and traits.drops_text_at_limit)
+    # llama.cpp repeats a prefill in a whole reply, even under `echo: false`, but not in a stream.
+    differs_from_stream = has_prefill and fields.get("echo") is not False
+    differs_from_stream |= bool(stop_strings) and traits.drops_text_at_limit
     has_other_parser = traits.relabels_whole_replies or (traits.has_two_tool_parsers and fields.get("tools"))
     differs_from_stream |= is_chat and bool(has_other_parser)
     is_opaque = (

@@ -65,3 +65,13 @@ class EngineTraits:
     """A whole reply has as reasoning what its stream has as content, or the reverse."""
     reasons_by_default: bool = False
     """Its answer to a plain question begins with reasoning."""
+    reasons_on_request: bool = False
+    """It does so if chat_template_kwargs enables thinking."""
+    accepts_template_options: bool = True
+    """Mistral's tokenizers refuse chat_template_kwargs."""
+    accepts_thinking_budget: bool = True
+    """vLLM refuses one unless it has a reasoning parser."""
+
+    @property
+    def thinking_budget_field(self) -> str:
+        return "thinking_budget_tokens" if self.has_timings else "thinking_token_budget"

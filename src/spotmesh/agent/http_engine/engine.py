@@ -44,6 +44,7 @@ from spotmesh.agent.http_engine.responses.exchange import ResponseExchange, can_
 from spotmesh.agent.http_engine.responses.probe import probe_response_traits, probe_resumability, probe_shapes
 from spotmesh.agent.http_engine.responses.relay import Shape
 from spotmesh.agent.http_engine.server_process import ServerProcess
+from spotmesh.agent.http_engine.thinking_probe import probe_thinking
 from spotmesh.agent.http_engine.unsalted_cache import UnsaltedCache
 from spotmesh.agent.http_engine.work_monitor import WorkMonitor, estimate_max_prompt_tokens
 from spotmesh.config.engine import PORT_PLACEHOLDER, EngineConfig
@@ -179,6 +180,7 @@ class HttpEngine:
     async def _probe_resumption(self) -> None:
         client = self._client
         traits = await probe_ending_evidence(client, await probe_server(client))
+        traits = await probe_thinking(client, traits)
         traits = replace(traits, allowed_fields=frozenset(self._config.allowed_fields))
         self.traits = await probe_response_traits(client, traits)
         self.response_shapes = await probe_shapes(client, self.traits)

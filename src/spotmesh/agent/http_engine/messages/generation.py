@@ -4,13 +4,22 @@ import msgspec
 
 from spotmesh.agent.answer.client_fields import decode_fields
 from spotmesh.agent.answer.deltas import JsonObject
+from spotmesh.agent.answer.request import parse_answer_request
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.transcript import decode_transcript
 from spotmesh.agent.engine import Generation, OutputSource, TokenCounts
 from spotmesh.agent.http_engine.messages.reply import ReplyTranslator
 from spotmesh.agent.http_engine.messages.request import replace_with_chat, translate_request
 from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, EventParser, format_typed_events
+from spotmesh.protocol.frames import Start
 from spotmesh.protocol.usage import TokenUsage
+
+
+def _echoes_prefill(chat: Start, traits: EngineTraits) -> bool:
+    """llama.cpp does so only in a whole reply, which the agent asks for only if the answer is opaque."""
+    return traits.echoes_prefix or (
+        traits.has_timings and not chat.is_streaming and parse_answer_request(chat, traits).is_opaque
+    )
 
 
 class MessagesGeneration:
@@ -29,9 +38,10 @@ class MessagesGeneration:
         self.cut = generation.cut
         self._generation = generation
         identity = {"id": start.completion_id, "model": fields["model"]}
-        self._translator = ReplyTranslator(
-            identity, fields.get("stop", ()), decode_transcript(start.transcript)
-        )
+        is_echoed = fields.get("continue_final_message") and _echoes_prefill(self.request, traits)
+        prefill = fields["messages"][-1] if is_echoed else {}
+        prefix = decode_transcript(start.transcript if start.is_streaming else b"")
+        self._translator = ReplyTranslator(identity, fields.get("stop", ()), prefix, prefill)
         self._source: OutputSource | None = None
         self._events = self._entries = b""
 

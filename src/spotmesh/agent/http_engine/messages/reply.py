@@ -16,7 +16,8 @@ _LIMIT_REASONS = ("length", "max_tokens", "max_length", "model_length")
 
 def _list_texts(message: JsonObject) -> dict[str, str]:
     """Return the text by block type. Some servers repeat the reasoning under both of its labels."""
-    return {block_type: message[label] for label, block_type in _BLOCK_TYPES.items() if message.get(label)}
+    texts = ((block_type, message.get(label)) for label, block_type in _BLOCK_TYPES.items())
+    return {block_type: text for block_type, text in texts if text and isinstance(text, str)}
 
 
 def _format_text_block(block_type: str, text: str) -> JsonObject:
@@ -44,12 +45,18 @@ class ReplyTranslator:
     The message opens with its first output, and a block closes only when the next opens or the message ends.
     """
 
-    def __init__(self, identity: JsonObject, stop_strings: Sequence[str], prefix: Prefix) -> None:
+    def __init__(
+        self, identity: JsonObject, stop_strings: Sequence[str], prefix: Prefix, echoed_message: JsonObject
+    ) -> None:
+        """echoed_message is the client's prefill, if the chat's output begins with it."""
         self.opening_usage: JsonObject = {}
         """A chat's usage, as far as it is known before the first output."""
         self._identity = identity
         self._stop_strings = stop_strings
-        self._block_types = [each for each, _ in itertools.groupby(map(_BLOCK_TYPES.get, prefix.labels))]
+        self._echoed_texts = _list_texts(echoed_message)
+        delivered_types = self._remove_echo(prefix.texts)
+        block_types = (each for each in map(_BLOCK_TYPES.get, prefix.labels) if each in delivered_types)
+        self._block_types = [each for each, _ in itertools.groupby(block_types)]
         self._block_indexes_by_call: dict[int, int] = {}
         self._last_choice: JsonObject = {}
         self._usage: JsonObject = {}
@@ -62,7 +69,7 @@ class ReplyTranslator:
         choice = reply["choices"][0]
         calls = choice["message"].get("tool_calls") or ()
         ending = self._format_ending(choice, bool(calls))
-        content = list(itertools.starmap(_format_text_block, _list_texts(choice["message"]).items()))
+        content = list(itertools.starmap(_format_text_block, self._remove_echo(choice["message"]).items()))
         for index, call in enumerate(calls):
             try:
                 arguments = msgspec.json.decode(call["function"].get("arguments") or "{}", type=JsonObject)
@@ -80,7 +87,7 @@ class ReplyTranslator:
         self._usage = event.get("usage") or self._usage
         for choice in event.get("choices") or ():
             delta = choice.get("delta") or {}
-            for block_type, text in _list_texts(delta).items():
+            for block_type, text in self._remove_echo(delta).items():
                 if self._block_types[-1:] != [block_type]:
                     events += self._open_block(_format_text_block(block_type, ""))
                 events.append(self._format_delta({"type": f"{block_type}_delta", block_type: text}))
@@ -94,6 +101,18 @@ class ReplyTranslator:
         ending = self._format_ending(self._last_choice, bool(self._block_indexes_by_call))
         last_delta = {"type": "message_delta", "delta": ending, "usage": _format_usage(self._usage)}
         return [*self._close_block(), last_delta, {"type": "message_stop"}]
+
+    def _remove_echo(self, message: JsonObject) -> dict[str, str]:
+        """Return the new text of message by block type."""
+        texts = _list_texts(message)
+        for block_type in texts.keys() & self._echoed_texts.keys():
+            text, echoed_text = texts[block_type], self._echoed_texts.pop(block_type)
+            if echoed_text.startswith(text):
+                self._echoed_texts[block_type] = echoed_text[len(text) :]
+                del texts[block_type]
+            else:
+                texts[block_type] = text.removeprefix(echoed_text)
+        return texts
 
     def _format_ending(self, choice: JsonObject, has_calls: bool) -> JsonObject:
         # The first name is vLLM's and the second SGLang's. Either may be the template's own stop.

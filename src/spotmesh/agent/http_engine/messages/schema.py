@@ -1,8 +1,11 @@
-"""The fields of a Messages request that have an equivalent in a chat. All others are ignored."""
+"""The fields of a Messages request that could change its answer. All others are ignored.
 
-from typing import Any, Literal
+A field without an equivalent in a chat has a type that admits only the values that change nothing.
+"""
 
-from msgspec import Struct
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
 
 from spotmesh.agent.answer.deltas import JsonObject
 
@@ -12,31 +15,56 @@ class Tool(Struct):
     input_schema: JsonObject | None = None
     description: str | None = None
     strict: bool | None = None
-
-
-class Source(Struct):
-    type: Literal["base64", "url", "text"]
-    media_type: str = "image/jpeg"
-    data: str = ""
-    url: str = ""
+    input_examples: list[JsonObject] | None = None
+    allowed_callers: list[str] | None = None
 
 
 class Text(Struct, tag="text"):
     text: str
 
 
+class EncodedSource(Struct, tag="base64"):
+    data: str
+    media_type: str = "image/jpeg"
+
+
+class UrlSource(Struct, tag="url"):
+    url: str
+
+
+class Transformations(Struct):
+    oversized_image: Literal["downsize"] | None = None
+
+
 class Image(Struct, tag="image"):
-    source: Source
+    source: EncodedSource | UrlSource
+    transformations: Transformations | None = None
+
+
+class TextSource(Struct, tag="text"):
+    data: str
+
+
+class ContentSource(Struct, tag="content"):
+    content: str | list[Text | Image]
+
+
+class Citations(Struct):
+    enabled: bool | None = None
 
 
 class Document(Struct, tag="document"):
-    source: Source
+    source: TextSource | ContentSource | EncodedSource | UrlSource
+    title: str | None = None
+    context: str | None = None
+    citations: Citations | None = None
 
 
 class SearchResult(Struct, tag="search_result"):
     content: list[Text]
     title: str = ""
     source: str = ""
+    citations: Citations | None = None
 
 
 class ToolReference(Struct, tag="tool_reference"):
@@ -64,6 +92,8 @@ class ToolUse(Struct, tag="tool_use"):
 class ToolResult(Struct, tag="tool_result"):
     tool_use_id: str
     content: str | list[Content] | None = None
+    is_error: bool | None = None
+    status: Literal["completed", "failed"] | None = None
 
 
 class ToolDefinition(Struct, tag="tool_definition"):
@@ -78,12 +108,30 @@ class ToolRemoval(Struct, tag="tool_removal"):
     tool: ToolReference
 
 
-Block = Content | Thinking | RedactedThinking | ToolUse | ToolResult | ToolAddition | ToolRemoval
+InputBlock = Content | ToolResult | ToolAddition | ToolRemoval
+OutputBlock = Content | Thinking | RedactedThinking | ToolUse
+Block = InputBlock | OutputBlock
 
 
-class Message(Struct):
-    role: Literal["user", "assistant", "system"]
-    content: str | list[Block]
+class TurnConfig(Struct):
+    effort: str | None = None
+
+
+class UserMessage(Struct, tag_field="role", tag="user"):
+    content: str | list[InputBlock]
+
+
+class AssistantMessage(Struct, tag_field="role", tag="assistant"):
+    content: str | list[OutputBlock]
+
+
+class SystemMessage(Struct, tag_field="role", tag="system"):
+    content: str | list[InputBlock] = ""
+    clear_at: Literal["next_user_message", "never"] | None = None
+    output_config: TurnConfig | None = None
+
+
+Message = UserMessage | AssistantMessage | SystemMessage
 
 
 class ToolChoice(Struct):
@@ -93,7 +141,7 @@ class ToolChoice(Struct):
 
 
 class ThinkingConfig(Struct):
-    type: str
+    type: Literal["enabled", "adaptive", "between_tools", "disabled"]
     budget_tokens: int | None = None
 
 
@@ -101,9 +149,27 @@ class OutputFormat(Struct):
     schema: JsonObject
 
 
-class OutputConfig(Struct):
+class OutputConfig(TurnConfig):
     format: OutputFormat | None = None
-    effort: str | None = None
+    task_budget: None = None
+
+
+class KeptTurns(Struct):
+    type: Literal["thinking_turns", "all"]
+    value: Annotated[int, Meta(ge=1)] = 1
+
+
+class ClearThinking(Struct):
+    type: Literal["clear_thinking_20251015"]
+    keep: KeptTurns | Literal["all"] | None = None
+
+
+class ContextManagement(Struct):
+    edits: list[ClearThinking] = []
+
+
+class Resumption(Struct):
+    type: Literal["disabled"]
 
 
 class MessagesRequest(Struct):
@@ -121,5 +187,12 @@ class MessagesRequest(Struct):
     thinking: ThinkingConfig | None = None
     output_config: OutputConfig | None = None
     output_format: OutputFormat | None = None
+    context_management: ContextManagement | None = None
     chat_template_kwargs: JsonObject | None = None
     cache_salt: Any = None
+    inference_geo: Literal["global"] | None = None
+    mcp_servers: Annotated[list[Any], Meta(max_length=0)] | None = None
+    resumption: Resumption | None = None
+    compaction: None = None
+    container: None = None
+    thread: None = None

@@ -12,7 +12,10 @@ from spotmesh.agent.http_engine.client import ServerClient
 from spotmesh.agent.http_engine.messages.request import translate_request
 
 COUNT_PATH = "/v1/messages/count_tokens"
-_PROMPT_FIELDS = ("model", "system", "messages", "tools", "tool_choice", "thinking", "chat_template_kwargs")
+_PROMPT_FIELDS = (
+    *("model", "system", "messages", "tools", "tool_choice"),
+    *("thinking", "context_management", "chat_template_kwargs"),
+)
 _T = TypeVar("_T")
 
 
