@@ -33,6 +33,13 @@ class WorkerLink(Link[RouterMessage]):
         self._session = WorkerSession(self._replica, self.send)
 
     def handle_message(self, message: RouterMessage) -> None:
+        try:
+            self._apply_message(message)
+        except Exception as error:
+            # Messages without a stream get ID 0, which no stream has.
+            self._session.fail_message(getattr(message, "stream_id", 0), error)
+
+    def _apply_message(self, message: RouterMessage) -> None:
         if isinstance(message, Start):
             self._session.start_stream(message)
         elif isinstance(message, Cancel):

@@ -1,14 +1,12 @@
 """The state of one replica, which all its worker sessions share."""
 
 import asyncio
-import logging
 import math
 import time
 from collections import Counter
 from typing import TYPE_CHECKING, Literal, cast
 
 from spotmesh.agent.admission.capacity import Capacity
-from spotmesh.agent.answer.errors import end_with_error
 from spotmesh.agent.engine import CountingEngine, Engine, MemoryLimitedEngine, MonitoredEngine
 from spotmesh.agent.progress import ProgressMeter
 from spotmesh.agent.streams.generation import ForwardedGeneration
@@ -23,8 +21,6 @@ if TYPE_CHECKING:
     from spotmesh.agent.session import WorkerSession
 
 MEMORY_POLL_INTERVAL_S = 0.25
-
-logger = logging.getLogger(__name__)
 
 
 class Replica:
@@ -96,8 +92,9 @@ class Replica:
     def cut_streams(self, cause: Literal["handover", "engine_failure"]) -> None:
         for generations in [self.answers.generations, *(session.generations for session in self.sessions)]:
             for generation in list(generations.values()):
-                self.engine.cancel(generation)
-                generation.cut(cause)
+                with generation.isolate_errors():
+                    self.engine.cancel(generation)
+                    generation.cut(cause)
         if cause == "engine_failure":
             self.capacity.index.clear()
             self.capacity.conversations.clear()
@@ -114,8 +111,9 @@ class Replica:
     def report_blocked_streams(self, now: float) -> None:
         """Their workers move them if another replica has room."""
         for generation in self.capacity.list_blocked_streams(now):
-            if not self.meter.may_be_silent(generation):
-                cast(ForwardedGeneration, generation).report_stall(0.0)
+            with (blocked := cast(ForwardedGeneration, generation)).isolate_errors():
+                if not self.meter.may_be_silent(blocked):
+                    blocked.report_stall(0.0)
 
     async def watch_memory(self) -> None:
         engine, memory = self.engine, self.capacity.memory
@@ -138,17 +136,13 @@ class Replica:
         max_prompt_tokens = monitored.estimate_max_prompt_tokens(request) if monitored else 0
         generation.record_start(now, max_prompt_tokens)
         self.evict_flex_streams()
-        try:
-            self.engine.start(generation)
-        except Exception as error:
-            logger.exception("cannot start a stream", extra={"request_id": request.request_id})
-            self.engine.cancel(generation)
-            end_with_error(generation, error)
+        self.engine.start(generation)
 
     def start_queued_streams(self) -> None:
         now = time.monotonic()
-        while generation := self.capacity.take_next_stream(now):
-            self._start_generation(cast(ForwardedGeneration, generation), now)
+        while generation := cast(ForwardedGeneration | None, self.capacity.take_next_stream(now)):
+            with generation.isolate_errors():
+                self._start_generation(generation, now)
         self.schedule_starts(now)
 
     def schedule_starts(self, now: float) -> None:
@@ -163,5 +157,6 @@ class Replica:
     def evict_flex_streams(self) -> None:
         while generation := cast(ForwardedGeneration | None, self.capacity.choose_eviction()):
             self.start_counts["evicted"] += 1
-            self.engine.cancel(generation)
-            generation.cut("evicted")
+            with generation.isolate_errors():
+                self.engine.cancel(generation)
+                generation.cut("evicted")

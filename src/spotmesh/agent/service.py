@@ -228,7 +228,8 @@ class Agent:
         stalls = self._replica.meter.list_stalls(limits.stall_timeout_s / 2, limits.opaque_timeout_s, now)
         for generation, duration_s in stalls:
             if isinstance(generation, ForwardedGeneration):
-                generation.report_stall(duration_s)
+                with generation.isolate_errors():
+                    generation.report_stall(duration_s)
 
     async def _report_periodically(self) -> None:
         while True:

@@ -6,7 +6,6 @@ import logging
 import time
 from collections.abc import Callable
 
-from spotmesh.agent.answer.errors import end_with_error
 from spotmesh.agent.replica import Replica
 from spotmesh.agent.streams.generation import ForwardedGeneration, NonStreamingGeneration
 from spotmesh.agent.streams.outbox import Outbox
@@ -39,7 +38,7 @@ class WorkerSession:
     """Implements GenerationOwner."""
 
     def __init__(self, replica: Replica, send: Callable[[AgentFrame], None]) -> None:
-        self.outbox = Outbox(send, self._take_status, self._fail_stream)
+        self.outbox = Outbox(send, self._take_status, self.fail_stream)
         self.generations: dict[int, ForwardedGeneration] = {}
         self._replica = replica
         self._account = replica.capacity.open_account()
@@ -99,11 +98,27 @@ class WorkerSession:
         if not (generation and answers.detach_answer(generation.request, is_worker_lost=is_worker_lost)):
             self.cancel_stream(stream_id)
 
+    def fail_stream(self, stream_id: int, error: Exception) -> None:
+        if generation := self.generations.get(stream_id):
+            generation.fail(error)
+
+    def fail_message(self, stream_id: int, error: Exception) -> None:
+        """End the stream of a worker's message that raised, whether or not it has a generation."""
+        if stream_id in self.generations:
+            self.fail_stream(stream_id, error)
+        else:
+            logger.error("a worker's message failed with %s", type(error).__name__)
+            self.outbox.add_message(Cut(stream_id, "unavailable"), is_urgent=True)
+
+    def cancel_in_engine(self, generation: ForwardedGeneration) -> None:
+        self._replica.engine.cancel(generation)
+
     def close(self) -> None:
         if any(stream_id >= 0 for stream_id in self.generations):
             self._replica.streams_lost_at = time.monotonic()
-        for stream_id in list(self.generations):
-            self.detach_stream(stream_id, is_worker_lost=True)
+        for stream_id, generation in list(self.generations.items()):
+            with generation.isolate_errors():
+                self.detach_stream(stream_id, is_worker_lost=True)
         self.outbox.close()
         self._warm_outbox.close()
         self._replica.sessions.remove(self)
@@ -121,16 +136,19 @@ class WorkerSession:
 
     def handle_end(self, generation: ForwardedGeneration) -> None:
         replica, now = self._replica, time.monotonic()
-        generation.unregister()
         previous_wait_s, previous_count = replica.capacity.get_wait_s(now), replica.stream_count
-        if (counts := generation.counts) is not None:
-            replica.capacity.record_usage(generation, counts.prompt_tokens, counts.cached_tokens)
-            replica.capacity.memory.record_answer(
-                generation.request.workload.prompt_token_count, counts.prompt_tokens, counts.completion_tokens
-            )
-        replica.capacity.release_stream(generation, now)
-        replica.meter.record_end(generation, now)
-        replica.schedule_starts(now)
+        try:
+            generation.unregister()
+            if (counts := generation.counts) is not None:
+                estimated_count = generation.request.workload.prompt_token_count
+                replica.capacity.record_usage(generation, counts.prompt_tokens, counts.cached_tokens)
+                replica.capacity.memory.record_answer(
+                    estimated_count, counts.prompt_tokens, counts.completion_tokens
+                )
+        finally:
+            replica.capacity.release_stream(generation, now)
+            replica.meter.record_end(generation, now)
+            replica.schedule_starts(now)
         # A client may send its next request at once, to any worker, which must not take the replica for full.
         # A large replica's burst exceeds the error of an old report, a standard deviation, so it saves these.
         bounds = replica.bounds
@@ -162,15 +180,11 @@ class WorkerSession:
             replica.schedule_statuses()
         return True
 
-    def _fail_stream(self, stream_id: int, error: Exception) -> None:
-        if generation := self.generations.get(stream_id):
-            self._replica.engine.cancel(generation)
-            end_with_error(generation, error)
-
     def _end_warming(self, generation: ForwardedGeneration) -> None:
         if self._replica.capacity.has_stream(generation):
-            self._replica.engine.cancel(generation)
-            generation.cut("handover")
+            with generation.isolate_errors():
+                self._replica.engine.cancel(generation)
+                generation.cut("handover")
         # Until they know, workers would warm the conversation on other replicas too.
         self._replica.schedule_statuses()
 

@@ -112,6 +112,8 @@ class Finish(Message, tag=5):
     """An HTTP chunk of the text that was held until the end. It does not wait for the ledger's grant."""
     usage: TokenUsage | None = None
     """For the usage record."""
+    output_size: int | None = None
+    """The bytes of all chunks for stream_id, except last_output. Agents of 0.4.0 send None."""
 
 
 class Response(Message, tag=6):
@@ -237,6 +239,12 @@ class AgentFrame(Message):
     It applies only if the frame has stream_ids and is not urgent."""
     next_flush_s: float = 0.0
     """The time until the first of the next flushes."""
+    output_sizes: list[int] = []
+    """For each stream, the bytes of all its chunks so far, with later_outputs and Attached.output.
+
+    The worker writes a chunk only if it lacks no earlier one. Agents of 0.4.0 send an empty list."""
+    transcript_sizes: list[int] = []
+    """Likewise for its transcript, including the part in Start or Attached."""
 
 
 encode_entries = msgspec.msgpack.Encoder().encode

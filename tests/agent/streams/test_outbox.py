@@ -11,7 +11,7 @@ from spotmesh.agent.streams.outbox import Outbox
 
 TOKEN_INTERVAL_S, FLUSH_INTERVAL_S = 1 / 30, 2 / 30
 STREAM_COUNT = 5
-SOURCE = SimpleNamespace(take_output=lambda: (b"token", b"entry"))
+SOURCE = SimpleNamespace(take_chunk=lambda: (b"token", b"entry"), output_size=0, transcript_size=0)
 
 
 def record_frames(stall_at, stall_s):

@@ -8,9 +8,8 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, ReplyTooLargeError
-from spotmesh.agent.engine import OutputSource
 from spotmesh.agent.streams.fragment_queue import Backlog
-from spotmesh.agent.streams.playout import Output, PlayoutSchedule
+from spotmesh.agent.streams.playout import ChunkSource, Output, PlayoutSchedule
 from spotmesh.protocol.frames import (
     STATUS_INTERVAL_S,
     AgentFrame,
@@ -19,7 +18,6 @@ from spotmesh.protocol.frames import (
     Response,
     StreamMessage,
     encode_entries,
-    format_chunk,
 )
 from spotmesh.protocol.load import Status
 
@@ -46,10 +44,10 @@ def _get_message_size(message: StreamMessage) -> int:
     return len(message.body) if isinstance(message, Response) else 0
 
 
-def _take_outputs(sources: Mapping[int, OutputSource | None]) -> Iterator[Output]:
+def _take_outputs(sources: Mapping[int, ChunkSource]) -> Iterator[Output]:
     for stream_id, source in sources.items():
-        events, entry = source.take_output() if source is not None else (b"", b"")
-        yield stream_id, events and format_chunk(events), entry
+        chunk, entry = source.take_chunk()
+        yield stream_id, chunk, entry, source
 
 
 class Outbox:
@@ -63,13 +61,13 @@ class Outbox:
         self._fail_stream = fail_stream
         self._is_closed = self._is_paused = self._is_fragment_scheduled = False
         self.flush_interval_s = 0.0
-        self.sources: dict[int, OutputSource] = {}
+        self.sources: dict[int, ChunkSource] = {}
         """The streams that have output for the next flush."""
         self.flush_handle: asyncio.Handle | None = None
         self._send = send
         self._build_status = build_status
         self._loop = asyncio.get_running_loop()
-        self._urgent_sources: dict[int, OutputSource | None] = {}
+        self._urgent_sources: dict[int, ChunkSource] = {}
         self._messages: list[StreamMessage] = []
         self._is_urgent_frame_scheduled = False
         self._status_sent_at = 0.0
@@ -95,7 +93,7 @@ class Outbox:
         if self._lead:
             self.ramping_ids.add(stream_id)
 
-    def add_output(self, stream_id: int, source: OutputSource) -> None:
+    def add_output(self, stream_id: int, source: ChunkSource) -> None:
         # An urgent frame would overtake the schedule.
         if stream_id in self.ramping_ids and stream_id not in self._urgent_sources:
             self.sources.pop(stream_id, None)
@@ -107,12 +105,12 @@ class Outbox:
         if self.flush_handle is None:
             self.schedule_flush()
 
-    def add_urgent_output(self, stream_id: int, source: OutputSource | None) -> None:
+    def add_urgent_output(self, stream_id: int, source: ChunkSource) -> None:
         """Send it at once, in a frame of its own, so that the other streams' batches stay whole.
 
-        Without a source, an empty output tells the worker of a first token that is withheld.
+        An empty output tells the worker of a first token that is withheld.
         """
-        self._urgent_sources[stream_id] = source or self._urgent_sources.get(stream_id)
+        self._urgent_sources[stream_id] = source
         self.schedule_status()
 
     def add_message(self, message: StreamMessage, *, is_urgent: bool = False) -> None:
@@ -238,19 +236,21 @@ class Outbox:
         self, stream_outputs: Iterable[Output], messages: list[StreamMessage], status: Status | None
     ) -> AgentFrame:
         """What does not fit goes to the backlog."""
-        stream_ids, outputs, entries = [], [], []
+        stream_ids, outputs, entries, output_sizes, transcript_sizes = [], [], [], [], []
         queued_ids = self.backlog.queues
         free_size = MAX_SHARED_FRAME_BYTES
-        for stream_id, output, entry in stream_outputs:
+        for stream_id, output, entry, source in stream_outputs:
             if (size := len(output) + len(entry)) > free_size or stream_id in queued_ids:
-                self._queue_frame(
-                    stream_id, AgentFrame([stream_id], [output], encode_entries([entry]), [], None)
-                )
+                frame = AgentFrame([stream_id], [output], encode_entries([entry]), [], None)
+                frame.output_sizes, frame.transcript_sizes = [source.output_size], [source.transcript_size]
+                self._queue_frame(stream_id, frame)
             else:
                 free_size -= size
                 stream_ids.append(stream_id)
                 outputs.append(output)
                 entries.append(entry)
+                output_sizes.append(source.output_size)
+                transcript_sizes.append(source.transcript_size)
         shared_messages = []
         for message in messages:
             if (size := _get_message_size(message)) > free_size or message.stream_id in queued_ids:
@@ -258,7 +258,9 @@ class Outbox:
             else:
                 free_size -= size
                 shared_messages.append(message)
-        return AgentFrame(stream_ids, outputs, encode_entries(entries), shared_messages, status)
+        frame = AgentFrame(stream_ids, outputs, encode_entries(entries), shared_messages, status)
+        frame.output_sizes, frame.transcript_sizes = output_sizes, transcript_sizes
+        return frame
 
     def _queue_frame(self, stream_id: int, frame: AgentFrame) -> None:
         if self.backlog.add_frame(stream_id, frame) > MAX_REPLY_BYTES:

@@ -8,12 +8,22 @@ of its own. Clients get output at every flush either way, so a stall causes no l
 
 from collections import defaultdict
 from collections.abc import Mapping
+from typing import Protocol
 
-from spotmesh.agent.engine import OutputSource
-from spotmesh.protocol.frames import CHUNK_FORMAT, AgentFrame, encode_entries, merge_outputs
+from spotmesh.protocol.frames import AgentFrame, encode_entries, merge_outputs
 
-Output = tuple[int, bytes, bytes]
-"""A stream ID, an HTTP chunk or nothing, and its transcript entry."""
+
+class ChunkSource(Protocol):
+    output_size: int
+    transcript_size: int
+    """The totals of take_chunk(), for AgentFrame.output_sizes and transcript_sizes."""
+
+    def take_chunk(self) -> tuple[bytes, bytes]:
+        """Return an HTTP chunk or nothing, and its transcript entry. Never raises."""
+
+
+Output = tuple[int, bytes, bytes, ChunkSource]
+"""A stream ID, its chunks, their transcript entries, and their source."""
 
 
 class PlayoutSchedule:
@@ -23,33 +33,35 @@ class PlayoutSchedule:
         self.ramping_ids: set[int] = set()
         """The streams whose lead is below the maximum. Their outputs should be added token by token."""
         self.size = 0
-        """Of the unsent events and entries, in bytes."""
+        """Of the unsent chunks and entries, in bytes."""
         self._entries: defaultdict[int, bytes] = defaultdict(bytes)
-        """For every stream that has unsent output."""
+        self._sources: dict[int, ChunkSource] = {}
+        """Both have every stream with unsent output, in the same order."""
         self._outputs: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
         """Unsent, by flush number and stream ID."""
         self._last_numbers: dict[int, int] = {}
         self._last_sent_number = 0
 
-    def add_outputs(self, sources: Mapping[int, OutputSource], number: int, max_lead: int) -> None:
+    def add_outputs(self, sources: Mapping[int, ChunkSource], number: int, max_lead: int) -> None:
         """number is that of the earliest flush that can take them. This is the hot path."""
         entries, last_numbers, max_number = self._entries, self._last_numbers, number + max_lead
+        self._sources.update(sources)
         for stream_id, source in sources.items():
-            events, entry = source.take_output()
+            chunk, entry = source.take_chunk()
             entries[stream_id] += entry
-            self.size += (size := len(events)) + len(entry)
-            if not size:
+            self.size += len(chunk) + len(entry)
+            if not chunk:
                 continue
             due_number = last_numbers.get(stream_id, 0) + 1
             if due_number == max_number:
                 last_numbers[stream_id] = due_number
-                self._outputs[due_number][stream_id] = CHUNK_FORMAT % (size, events)
+                self._outputs[due_number][stream_id] = chunk
             elif due_number < max_number:
                 last_numbers[stream_id] = due_number = max(due_number, number)
-                self._outputs[due_number][stream_id] = CHUNK_FORMAT % (size, events)
+                self._outputs[due_number][stream_id] = chunk
             else:
                 outputs = self._outputs[due_number - 1]
-                outputs[stream_id] = outputs.get(stream_id, b"") + CHUNK_FORMAT % (size, events)
+                outputs[stream_id] = outputs.get(stream_id, b"") + chunk
             if due_number < max_number:
                 self.ramping_ids.add(stream_id)
             elif self.ramping_ids:
@@ -74,10 +86,13 @@ class PlayoutSchedule:
         get_output, entries = self._take_merged_outputs().get, self._entries
         frame.stream_ids, frame.transcript = list(entries), encode_entries(list(entries.values()))
         frame.outputs = [get_output(stream_id, b"") for stream_id in entries]
+        frame.output_sizes = [source.output_size for source in self._sources.values()]
+        frame.transcript_sizes = [source.transcript_size for source in self._sources.values()]
         if len(self._last_numbers) > 2 * len(entries):
             self._last_numbers = {key: last for key, last in self._last_numbers.items() if last >= number}
             self.ramping_ids.intersection_update(self._last_numbers)
         entries.clear()
+        self._sources.clear()
 
     def take_all_outputs(self) -> list[Output]:
         """End every lead. The caller must send the result with a held_count of 0."""
@@ -85,10 +100,11 @@ class PlayoutSchedule:
         self._last_numbers.clear()
         self.ramping_ids.clear()
         outputs, entries, self._entries = self._take_merged_outputs(), self._entries, defaultdict(bytes)
-        return [(stream_id, outputs.get(stream_id, b""), entry) for stream_id, entry in entries.items()]
+        return [(key, outputs.get(key, b""), entry, self._sources.pop(key)) for key, entry in entries.items()]
 
     def discard_stream(self, stream_id: int) -> None:
         self._entries.pop(stream_id, None)
+        self._sources.pop(stream_id, None)
         self.ramping_ids.discard(stream_id)
         for outputs in self._outputs.values():
             outputs.pop(stream_id, None)

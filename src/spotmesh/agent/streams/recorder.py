@@ -21,7 +21,7 @@ _RECORD_FORMAT = b"%b" + CHECKPOINT_PREFIX + b"%b" + BLOCK_END
 _find_entries = re.compile(rb"^%b(.*)" % re.escape(CHECKPOINT_PREFIX), re.MULTILINE).findall
 
 
-class _FinalOutput:
+class FinalOutput:
     """Replaces the engine's source at the end of an answer, because that source refers to the prompt."""
 
     def __init__(self, output: tuple[bytes, bytes]) -> None:
@@ -32,7 +32,7 @@ class _FinalOutput:
         return output
 
 
-_NO_OUTPUT = _FinalOutput((b"", b""))
+NO_OUTPUT = FinalOutput((b"", b""))
 
 
 class Recorder:
@@ -51,7 +51,7 @@ class Recorder:
     )
 
     def __init__(self, request: Start) -> None:
-        self.source: OutputSource = _NO_OUTPUT
+        self.source: OutputSource = NO_OUTPUT
         self.finish: Finish | None = None
         self.prompt_details = request.first_prompt_details
         self._recent: list[bytes] = []
@@ -83,7 +83,8 @@ class Recorder:
         self._seals.append(seal)
 
     def record_finish(self, finish: Finish) -> None:
-        self.finish, self.source = finish, _FinalOutput(self.source.take_output())
+        """Call after the last take_output()."""
+        self.finish, self.source = finish, NO_OUTPUT
 
     def clear(self) -> None:
         """No replay is possible afterwards."""
@@ -97,20 +98,20 @@ class Recorder:
         """Return the entries of the output that flushes have taken."""
         return self._build_transcript(b"".join(self._parts + self._recent))
 
-    def build_replay(self, stream_id: int, offset: int) -> list[StreamMessage]:
+    def build_replay(self, stream_id: int, offset: int) -> tuple[Attached, list[StreamMessage]]:
         """Return all that follows offset bytes of records, including the output that no flush has taken."""
         self.take_output()
         records = b"".join(self._parts + self._recent)
         output = format_chunk(records[offset:]) if offset < len(records) else b""
-        messages: list[StreamMessage] = [
-            Attached(stream_id, output, self._build_transcript(records), self._client_transcript_size),
-            *(MarkNonResumable(stream_id, seal.may_resume) for seal in self._seals),
-        ]
+        attached = Attached(stream_id, output, self._build_transcript(records), self._client_transcript_size)
+        messages: list[StreamMessage] = [MarkNonResumable(stream_id, seal.may_resume) for seal in self._seals]
         if self.prompt_details:
             messages.append(PromptDetails(stream_id, self.prompt_details))
         if self.finish:
-            messages.append(msgspec.structs.replace(self.finish, stream_id=stream_id))
-        return messages
+            messages.append(
+                msgspec.structs.replace(self.finish, stream_id=stream_id, output_size=len(output))
+            )
+        return attached, messages
 
     def _build_transcript(self, records: bytes) -> bytes:
         return bytes(self._transcript) + b"".join(_find_entries(records)).replace(ENTRY_SEPARATOR, b"\n")

@@ -104,8 +104,9 @@ class AnswerStore:
     def add_answer(self, generation: ForwardedGeneration, outbox: Outbox) -> None:
         """Call before the engine starts a generation whose request has a handle."""
         request = generation.request
-        generation.recorder, generation.on_end = create_recorder(request), self._handle_end
-        self._running[request.handle] = _Answer(generation.recorder, generation, outbox, request.stream_id)
+        generation.start_recording(recorder := create_recorder(request))
+        generation.on_end = self._handle_end
+        self._running[request.handle] = _Answer(recorder, generation, outbox, request.stream_id)
         self._schedule_sweep()
 
     def attach_answer(self, attach: Attach, table: StreamTable) -> None:
@@ -126,12 +127,13 @@ class AnswerStore:
             self._move_answer(answer, table, attach.stream_id)
             previous_outbox.add_message(Cut(previous_id, "superseded"), is_urgent=True)
             answer.attach_number = attach.attach_number
-            if answer.generation is None:
+            attached, messages = answer.recorder.build_replay(attach.stream_id, attach.offset)
+            if (generation := answer.generation) is None:
                 answer.is_delivered = True
             else:
                 answer.busy_deadline = answer.deadline = math.inf
-            attached, *messages = answer.recorder.build_replay(attach.stream_id, attach.offset)
-            assert isinstance(attached, Attached)
+                generation.output_size = len(attached.output)
+                generation.transcript_size = len(attached.transcript)
             attached.unsettled_size = max(0, len(attached.transcript) - answer.settled_size)
             attached.is_settled = answer.is_settled
             table.outbox.send_messages([attached, *messages])
@@ -177,9 +179,10 @@ class AnswerStore:
         self._endings.record_ending(handle, self._get_time(), "expired")
 
     def _stop_generation(self, answer: _Answer) -> None:
-        if answer.generation is not None:
-            self._engine.cancel(answer.generation)
-            answer.generation.cut("superseded")
+        if (generation := answer.generation) is not None:
+            with generation.isolate_errors():
+                self._engine.cancel(generation)
+                generation.cut("superseded")
 
     def _discard_undelivered(self, handle: bytes, answer: _Answer) -> None:
         self.size -= answer.charged_size
@@ -229,9 +232,11 @@ class AnswerStore:
     def _sweep_answers(self) -> None:
         now = self._get_time()
         for answer in list(self._running.values()):
-            if not answer.is_replayable:
-                answer.recorder.clear()
-            self._update_size(answer)
+            assert answer.generation is not None
+            with answer.generation.isolate_errors():
+                if not answer.is_replayable:
+                    answer.recorder.clear()
+                self._update_size(answer)
             if answer.deadline <= now or (answer.busy_deadline <= now and self._is_busy()):
                 self._stop_generation(answer)
         self._evict_finished_answers(now)

@@ -197,7 +197,8 @@ class Dispatcher:
 
     def _handle_ledger_outage(self) -> None:
         for stream in list(self.streams):
-            stream.handle_ledger_outage()
+            with stream.isolate_errors():
+                stream.handle_ledger_outage()
 
     def _release_uncommittable_streams(self) -> None:
         """Let resumable clients commit at another router, before the commit times out here.
@@ -217,7 +218,9 @@ class Dispatcher:
             self._streams_before_keep_alive
             and next(iter(self._streams_before_keep_alive)).admitted_at < admitted_before
         ):
-            self._streams_before_keep_alive.popitem(last=False)[0].send_overdue_head()
+            stream, _ = self._streams_before_keep_alive.popitem(last=False)
+            with stream.isolate_errors():
+                stream.send_overdue_head()
 
     def _send_keep_alives(self) -> None:
         streams = [stream for link in self.links for stream in link.take_silent_streams()]
@@ -226,7 +229,8 @@ class Dispatcher:
         self._detached_streams = detached_streams
         for stream in streams:
             if stream.request.is_streaming and stream not in self._streams_before_keep_alive:
-                stream.send_keep_alive()
+                with stream.isolate_errors():
+                    stream.send_keep_alive()
 
     def _update_balancer(self) -> None:
         links = [link for link in self.links if link.is_ready and not link.health.is_ejected]

@@ -35,8 +35,11 @@ class Heartbeats:
                 self._send_to_streams(list(self._streams))
         if now >= self._renewal_at:
             self._renewal_at, wall_time = now + RENEWAL_CHECK_INTERVAL_S, time.time()
-            for stream in self._streams:
-                stream.renew_cursor_if_due(wall_time)
+            for stream in list(self._streams):
+                try:
+                    stream.renew_cursor_if_due(wall_time)
+                except Exception as error:
+                    stream.handle_internal_error(error)
 
     def _send_to_silent_streams(self) -> None:
         for link in self._links if self._streams else ():
@@ -49,4 +52,7 @@ class Heartbeats:
     def _send_to_streams(self, streams: list[EnvelopeStream]) -> None:
         for stream in streams:
             self._sizes.pop(stream, None)
-            stream.send_heartbeat()
+            try:
+                stream.send_heartbeat()
+            except Exception as error:
+                stream.handle_internal_error(error)

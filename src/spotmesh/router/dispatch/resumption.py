@@ -274,38 +274,40 @@ class Resumer:
         self._balancer.handle_start(stream, link)
 
     def retry_queued_resumes(self, interval_s: float) -> Iterator[None]:
-        expired_before = time.monotonic() - self._config.ttft_target_s
         has_room = True
         for stream, is_charged in list(self._queue.items()):
             assert stream.failures is not None
-            if has_room:
+            has_timed_out = stream.failures.queued_s >= self._config.limits.stall_timeout_s
+            if has_room or has_timed_out:
                 yield
             if stream not in self._queue:
-                continue
-            if stream.failures.queued_s >= self._config.limits.stall_timeout_s:
-                stream.fail_locally(errors.REPLICA_FAILED)
-                yield
                 continue
             stream.failures.queued_s += interval_s
             with stream.isolate_errors():
-                if has_room and self._start_resume(stream, is_charged=is_charged):
+                if has_timed_out:
+                    stream.fail_locally(errors.REPLICA_FAILED)
+                elif has_room and self._start_resume(stream, is_charged=is_charged):
                     del self._queue[stream]
-            if stream not in self._queue:
-                continue
-            if has_room:
-                has_room = _has_stream_room(self._balancer.links)
-            is_late = (
-                stream.request.is_streaming
-                and not (stream.has_first_token or stream.has_head)
-                and stream.admitted_at < expired_before
-            )
-            if self._balancer.should_evict(stream):
-                stream.evict()
-            elif not stream.is_resume and stream.admitted_at < expired_before + 2 * interval_s:
-                self._refuse_stream(stream)
-            elif is_late and (
-                not (has_room and _has_stream_room(self._balancer.list_permitted_links(stream.request)))
-                or (is_charged and not self.has_budget)
-            ):
-                # A prefill queue, in contrast, drains by itself, and a client's retry would wait for it too.
-                stream.fail_locally(errors.REPLICA_FAILED)
+                else:
+                    has_room = has_room and _has_stream_room(self._balancer.links)
+                    self._end_wait_if_late(stream, interval_s, has_room=has_room, is_charged=is_charged)
+
+    def _end_wait_if_late(
+        self, stream: Stream, interval_s: float, *, has_room: bool, is_charged: bool
+    ) -> None:
+        expired_before = time.monotonic() - self._config.ttft_target_s
+        is_late = (
+            stream.request.is_streaming
+            and not (stream.has_first_token or stream.has_head)
+            and stream.admitted_at < expired_before
+        )
+        if self._balancer.should_evict(stream):
+            stream.evict()
+        elif not stream.is_resume and stream.admitted_at < expired_before + 2 * interval_s:
+            self._refuse_stream(stream)
+        elif is_late and (
+            not (has_room and _has_stream_room(self._balancer.list_permitted_links(stream.request)))
+            or (is_charged and not self.has_budget)
+        ):
+            # A prefill queue, in contrast, drains by itself, and a client's retry would wait for it too.
+            stream.fail_locally(errors.REPLICA_FAILED)

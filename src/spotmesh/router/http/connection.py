@@ -172,8 +172,20 @@ class HttpConnection(RequestReader):
 
     def handle_internal_error(self) -> None:
         """End the connection after an unexpected exception, with a response if a request is open."""
-        request, on_hang_up = self._request, self.on_hang_up
-        if request is None:
+        on_hang_up, self.on_hang_up = self.on_hang_up, None
+        try:
+            self._send_internal_error()
+        except Exception as error:
+            log_internal_error(error)
+            self.close()
+        if on_hang_up is not None:
+            try:
+                on_hang_up()
+            except Exception as error:
+                log_internal_error(error)
+
+    def _send_internal_error(self) -> None:
+        if (request := self._request) is None:
             self.close()
         elif self._has_stream_head:
             self.abort_response(format_chunk(INTERNAL_ERROR.format_event(request.endpoint)))
@@ -181,11 +193,6 @@ class HttpConnection(RequestReader):
         else:
             self.close_after_response()
             self.respond_error(INTERNAL_ERROR)
-        if on_hang_up is not None:
-            try:
-                on_hang_up()
-            except Exception as error:
-                log_internal_error(error)
 
     def buffer_unsent(self, data: bytes) -> None:
         ClientSocket.buffer_unsent(self, data)

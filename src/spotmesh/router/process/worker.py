@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import itertools
+import logging
 import math
 import socket
 import sys
@@ -45,6 +46,7 @@ from spotmesh.router.telemetry.usage_buffer import create_buffer
 from spotmesh.runtime.credentials import FileContents, load_credentials, read_secrets
 from spotmesh.runtime.deadline_timer import DeadlineTimer
 from spotmesh.runtime.link import Link, attach_link
+from spotmesh.runtime.log_output import flush_logs
 from spotmesh.runtime.process import LoopFactory, run_process
 from spotmesh.runtime.reload import reload_certificates
 from spotmesh.runtime.watchdog import start_watchdog
@@ -60,6 +62,8 @@ START_TIMEOUT_S = 3.0
 the slot records."""
 DRAIN_IDLE_S = 6.0
 """OpenAI's SDKs stop reusing a connection after 4 to 5 s, so a close after this races with no request."""
+
+logger = logging.getLogger(__name__)
 
 
 class _SupervisorLink(Link[SupervisorMessage]):
@@ -181,9 +185,15 @@ class Worker:
             listener.close()
             self._listener = None  # This worker's replacement publishes its state under the same index.
             await self._drain_connections()
+        except Exception:
+            # The supervisor kills a worker whose link closes, which is before the interpreter would print it.
+            logger.exception("the worker failed")
+            flush_logs()
+            raise
         finally:
             for stream in list(self.dispatcher.streams):
-                stream.fail(errors.ROUTER_STOPPED)
+                with stream.isolate_errors():
+                    stream.fail(errors.ROUTER_STOPPED)
             for task in (*background, supervisor_closed):
                 task.cancel()
             self._group.close()

@@ -8,6 +8,7 @@ import asyncio
 import itertools
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Protocol, cast
@@ -41,6 +42,7 @@ from spotmesh.protocol.load import Status
 from spotmesh.protocol.openai import CompletionRequest
 from spotmesh.protocol.replicas import OVERFLOW_SLOT_PREFIX
 from spotmesh.protocol.slot_credentials import is_slot_credential
+from spotmesh.router import errors
 from spotmesh.router.auth.residency import Residency
 from spotmesh.router.directory import ReplicaEntry
 from spotmesh.router.http.tls_handshake import clear_tls_error
@@ -57,6 +59,10 @@ TRANSCRIPT_BATCH_SIZE = 32
 """Frames whose entries go to their streams together, so that a stream is loaded once for all of them."""
 
 logger = logging.getLogger(__name__)
+
+
+class OutputMismatchError(Exception):
+    """A stream's chunks or entries have another size than the agent reported, so its text may have a gap."""
 
 
 class LinkOwner(Protocol):
@@ -113,6 +119,11 @@ class ReplicaLink(Link[AgentFrame]):
         self._fragments: dict[int, bytearray] = {}
         self._is_queued = False
         self._transcripts: list[tuple[list[int], bytes]] = []
+        self._written_sizes: defaultdict[int, int] = defaultdict(int)
+        """The bytes of the chunks that each stream has been given."""
+        self._output_sizes: dict[int, int] = {}
+        self._transcript_sizes: dict[int, int] = {}
+        """From each stream's latest frame."""
         self._active_ids: set[int] = set()
         """The streams that had output since take_silent_streams()."""
         self._silent_since: dict[int, float] = {}
@@ -176,8 +187,9 @@ class ReplicaLink(Link[AgentFrame]):
     def attach_stream(self, stream: ResumableStream) -> Attach:
         """Return the message, which the caller must send before it yields to the event loop."""
         stream_id = next(self._stream_ids)
+        attach = stream.attach_retained(self, stream_id)
         self.streams[stream_id] = stream
-        return stream.attach_retained(self, stream_id)
+        return attach
 
     def count_tokens(
         self, request: CompletionRequest, on_reply: Callable[[Response | Cut], None]
@@ -213,8 +225,12 @@ class ReplicaLink(Link[AgentFrame]):
         for stream_ids, transcript in self._transcripts:
             for stream, entry in zip(map(get_stream, stream_ids), decode_entries(transcript), strict=True):
                 if stream is not None and entry:
-                    stream.transcript.extend(entry)
-                    stream.entry_count += 1
+                    try:
+                        stream.transcript.extend(entry)
+                        stream.entry_count += 1
+                    except Exception as error:
+                        # _detach_stream() notices the missing entry, if the stream ever needs it.
+                        errors.log_internal_error(error)
         self._transcripts.clear()
 
     def take_silent_streams(self) -> list[Stream]:
@@ -254,28 +270,40 @@ class ReplicaLink(Link[AgentFrame]):
 
     def send_chunks(self) -> None:
         outputs, self._queued_outputs, self._is_queued = self._queued_outputs, {}, False
-        get_sender = self._senders.get
+        get_sender, get_output_size = self._senders.get, self._output_sizes.get
+        written_sizes, held = self._written_sizes, self._playout.held
         for stream_id, data in outputs.items():
             if (send := get_sender(stream_id)) is None:
                 self._write_output(stream_id, data)
                 continue
-            if not data:
+            if not (size := len(data)):
+                continue
+            # This is _check_output() without the cost of a call.
+            output_size = written_size = written_sizes[stream_id] + size
+            for held_outputs in held:
+                output_size += len(held_outputs.get(stream_id, b""))
+            if get_output_size(stream_id, output_size) != output_size:
+                self._write_output(stream_id, data)
                 continue
             try:
                 sent_size = send(data)
             except OSError as error:
                 clear_tls_error(error)
                 sent_size = 0
-            if sent_size < len(data):
+            except Exception as error:
+                self.streams[stream_id].handle_internal_error(error)
+                continue
+            if sent_size < size:
                 self._write_output(stream_id, data, sent_size)
+            else:
+                written_sizes[stream_id] = written_size
 
     def handle_close(self) -> None:
         self.is_ready = False
         self._playout.close()
         self._owner.handle_link_closed(self)
         while self._count_callbacks:
-            stream_id, on_reply = self._count_callbacks.popitem()
-            on_reply(Cut(stream_id, "unavailable"))
+            self._route_stream_message(Cut(next(iter(self._count_callbacks)), "unavailable"))
 
     def _accept_outputs(self, frame: AgentFrame) -> None:
         self.health.idle_s = 0.0
@@ -283,6 +311,8 @@ class ReplicaLink(Link[AgentFrame]):
         if self.load.remaining_s != NO_NOTICE:
             self._output_times.update(dict.fromkeys(frame.stream_ids, time.monotonic()))
         self._transcripts.append((frame.stream_ids, frame.transcript))
+        self._output_sizes.update(zip(frame.stream_ids, frame.output_sizes, strict=False))
+        self._transcript_sizes.update(zip(frame.stream_ids, frame.transcript_sizes, strict=False))
         outputs = dict(zip(frame.stream_ids, frame.outputs, strict=True))
         if frame.is_urgent:
             for stream_id, data in outputs.items():
@@ -301,11 +331,32 @@ class ReplicaLink(Link[AgentFrame]):
             self._owner.send_queue.add_sender(self)
 
     def _write_output(self, stream_id: int, data: bytes, sent_size: int | None = None) -> None:
-        if stream := self.streams.get(stream_id):
-            if send := stream.write_output(data, sent_size):
-                self._senders[stream_id] = send
-            else:
-                self._senders.pop(stream_id, None)
+        if (stream := self.streams.get(stream_id)) is None:
+            self._discard_stream(stream_id)
+            return
+        try:
+            self._check_output(stream_id, data)
+            send = stream.write_output(data, sent_size)
+        except Exception as error:
+            stream.handle_internal_error(error)
+            return
+        self._written_sizes[stream_id] += len(data)
+        if send:
+            self._senders[stream_id] = send
+        else:
+            self._senders.pop(stream_id, None)
+
+    def _check_output(self, stream_id: int, data: bytes) -> None:
+        """Raise unless data is all that lies between the written chunks and the held ones."""
+        held_size = sum([len(outputs.get(stream_id, b"")) for outputs in self._playout.held])
+        size = self._written_sizes[stream_id] + len(data) + held_size
+        self._check_size("output", size, self._output_sizes.get(stream_id))
+
+    def _check_size(self, name: str, size: int, reported_size: int | None) -> None:
+        if reported_size is not None and size != reported_size:
+            message = "a stream's %s has %d bytes, but %s reported %d"
+            logger.error(message, name, size, self.slot_id, reported_size)
+            raise OutputMismatchError
 
     def _route_stream_message(self, message: StreamMessage) -> None:
         if stream := self.streams.get(message.stream_id):
@@ -314,10 +365,15 @@ class ReplicaLink(Link[AgentFrame]):
         elif isinstance(message, Abandoned):
             self._abandon_callbacks.pop(message.stream_id)(message)
         elif on_reply := self._count_callbacks.pop(message.stream_id, None):
-            on_reply(cast(Response | Cut, message))
+            try:
+                on_reply(cast(Response | Cut, message))
+            except Exception as error:
+                errors.log_internal_error(error)
 
     def _apply_stream_message(self, stream: Stream, message: StreamMessage) -> None:
         if isinstance(message, Finish):
+            if message.output_size is not None:
+                self._output_sizes[message.stream_id] = message.output_size
             # A continuation's entries show how much of its usage the client has supplied.
             self._detach_stream(
                 stream, needs_transcript=bool(message.usage and stream.client_transcript_size)
@@ -343,24 +399,37 @@ class ReplicaLink(Link[AgentFrame]):
                 self.handle_message(self.decoder.decode(self._fragments.pop(message.stream_id)))
         elif isinstance(message, Attached):
             cast(ResumableStream, stream).accept_replay(message)
+            self._written_sizes[message.stream_id] += len(message.output)
         elif isinstance(message, Stall):
             self._owner.handle_stall(stream, self, message.duration_s)
 
     def _detach_stream(self, stream: Stream, *, needs_transcript: bool = True) -> None:
-        """A stream that goes on has then been given exactly the output that its transcript describes."""
+        """A stream that goes on has then been given exactly the output that its transcript describes.
+
+        Otherwise this raises OutputMismatchError, so the caller must isolate the stream's errors.
+        """
         stream_id = stream.stream_id
         data = self._queued_outputs.pop(stream_id, None)
         if later_data := self._playout.take_chunks(stream_id):
             data = (data or b"") + later_data
         if stream.state is not State.ENDED:
+            self._check_output(stream_id, data or b"")
             if data is not None:
                 stream.write_output(data)
             if needs_transcript:
                 self.update_transcripts()
-        del self.streams[stream_id]
+                self._check_size("transcript", len(stream.transcript), self._transcript_sizes.get(stream_id))
+        self._discard_stream(stream_id)
+        stream.detach()
+
+    def _discard_stream(self, stream_id: int) -> None:
+        """Frames that were under way at a Cancel add sizes again, so each of their outputs calls this."""
+        self.streams.pop(stream_id, None)
         self._fragments.pop(stream_id, None)
         self._senders.pop(stream_id, None)
-        stream.detach()
+        self._written_sizes.pop(stream_id, None)
+        self._output_sizes.pop(stream_id, None)
+        self._transcript_sizes.pop(stream_id, None)
 
     def _apply_status(self, status: Status) -> None:
         self._is_authenticated = self._is_authenticated or is_slot_credential(

@@ -111,8 +111,10 @@ class ResumableStream(EnvelopeStream):
         super().prepare_resume()
         if self.reconnect and self._attempt and not self._attempt.has_claim:
             self._is_claim_pending, loop = True, asyncio.get_running_loop()
-            self._claim_timer = loop.call_later(CONTINUATION_CLAIM_TIMEOUT_S, self._stop_holding)
-            self._attempt.take_over_claim(self._handle_continuation_verdict)
+            self._claim_timer = loop.call_later(
+                CONTINUATION_CLAIM_TIMEOUT_S, self._isolate(self._stop_holding)
+            )
+            self._attempt.take_over_claim(self._isolate(self._handle_continuation_verdict))
 
     def attach(self, link: StreamLink, stream_id: int) -> None:
         super().attach(link, stream_id)
@@ -205,9 +207,10 @@ class ResumableStream(EnvelopeStream):
 
     def cut_exchange(self) -> None:
         """The connection is still open, so the client first gets the output that the link holds."""
-        if self.link is not None:
-            self.link.cancel_stream(self, may_reconnect=bool(self.handle))
-        super().cut_exchange()
+        with self.isolate_errors():
+            if self.link is not None:
+                self.link.cancel_stream(self, may_reconnect=bool(self.handle))
+            super().cut_exchange()
 
     def release_client(self) -> bool:
         if self._binding:

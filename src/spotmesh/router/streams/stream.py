@@ -10,6 +10,7 @@ import contextlib
 import enum
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Protocol
 
 from spotmesh.ledger.client import LedgerClient
@@ -135,7 +136,7 @@ class Stream(AccountedStream):
 
     def claim(self, key: RequestKey) -> None:
         self._is_claim_pending = True
-        self._create_attempt(key).claim_id(self._handle_claim_verdict)
+        self._create_attempt(key).claim_id(self._isolate(self._handle_claim_verdict))
 
     def handle_ledger_outage(self) -> None:
         """Refuse a request that was admitted after its ledger failed, but before this worker knew."""
@@ -235,16 +236,29 @@ class Stream(AccountedStream):
         try:
             yield
         except Exception as error:
-            errors.log_internal_error(error)
-            if self._connection.on_hang_up == self._handle_hang_up:
-                self.log_event("failed", errors.INTERNAL_ERROR.code)
-                self._connection.on_hang_up = None if self.state is State.ENDED else self._end_as_failed
-                self._connection.handle_internal_error()
+            self.handle_internal_error(error)
+
+    def handle_internal_error(self, error: Exception) -> None:
+        """Never raises. The connection may already serve its next request, which is left alone."""
+        errors.log_internal_error(error)
+        if self._connection.on_hang_up == self._handle_hang_up:
+            self._connection.on_hang_up = self._end_after_internal_error
+            self._connection.handle_internal_error()
 
     def evict(self) -> None:
         """End a flex request. Held output goes first, since a refusal would be too late by now."""
         self._stop_holding()
         self.fail(errors.FLEX_EVICTED)
+
+    def _isolate(self, callback: Callable[..., None]) -> Callable[..., None]:
+        """For the callbacks of timers and of the ledger, which delivers many streams' verdicts together."""
+        return partial(self._call_isolated, callback)
+
+    def _call_isolated(self, callback: Callable[..., None], *arguments: object) -> None:
+        try:
+            callback(*arguments)
+        except Exception as error:
+            self.handle_internal_error(error)
 
     def _move_to(self, state: State) -> None:
         if state not in TRANSITIONS[self.state]:
@@ -268,7 +282,9 @@ class Stream(AccountedStream):
             timeout_s = max(timeout_s, self._owner.bounds.max_delay_s)
         wait_s = self.admitted_at + timeout_s - time.monotonic()
         if wait_s > 0 and self._claim_timer is None:
-            self._claim_timer = asyncio.get_running_loop().call_later(wait_s, self._stop_holding)
+            self._claim_timer = asyncio.get_running_loop().call_later(
+                wait_s, self._isolate(self._stop_holding)
+            )
         return wait_s > 0
 
     def _stop_holding(self) -> None:
@@ -290,7 +306,9 @@ class Stream(AccountedStream):
         if self._attempt is None:
             self._handle_commit_verdict(Verdict.GRANTED)
         else:
-            self._attempt.commit_id(self._handle_claim_verdict, self._handle_commit_verdict)
+            self._attempt.commit_id(
+                self._isolate(self._handle_claim_verdict), self._isolate(self._handle_commit_verdict)
+            )
 
     def _handle_claim_verdict(self, verdict: Verdict) -> None:
         # The claim's holder may have failed, or have been refused by another server. So a stream that has
@@ -325,10 +343,17 @@ class Stream(AccountedStream):
             self._attempt.track_marker(marker_size)
 
     def _handle_hang_up(self) -> None:
-        self._end("cancelled")
+        self._call_isolated(self._end, "cancelled")
 
     def _handle_stalled_reader(self) -> None:
-        self.fail(errors.CLIENT_TOO_SLOW)
+        self._call_isolated(self.fail, errors.CLIENT_TOO_SLOW)
+
+    def _end_after_internal_error(self) -> None:
+        try:
+            self.log_event("failed", errors.INTERNAL_ERROR.code)
+        finally:
+            if self.state is not State.ENDED:
+                self._end_as_failed()
 
     def _end_with_error(self, error: ApiError) -> None:
         self._count_error(error)
@@ -339,11 +364,20 @@ class Stream(AccountedStream):
 
     def _end(self, outcome: str) -> None:
         self._move_to(State.ENDED)
-        self._count_end(outcome)
+        try:
+            self._count_end(outcome)
+        finally:
+            self._release_resources(may_reconnect=outcome == "cancelled" and bool(self.handle))
+
+    def _release_resources(self, *, may_reconnect: bool) -> None:
         if self._claim_timer is not None:
             self._claim_timer.cancel()
-        if self._attempt is not None:
-            self._attempt.release_id()
-        if self.link is not None:
-            self.link.cancel_stream(self, may_reconnect=outcome == "cancelled" and bool(self.handle))
-        self._owner.remove_stream(self)
+        try:
+            if self.link is not None:
+                self.link.cancel_stream(self, may_reconnect=may_reconnect)
+        finally:
+            try:
+                if self._attempt is not None:
+                    self._attempt.release_id()
+            finally:
+                self._owner.remove_stream(self)
