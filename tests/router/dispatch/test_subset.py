@@ -218,3 +218,23 @@ async def test_worker_links_to_the_few_replicas_of_a_canary(fleet):
     await fleet.settle_subset(("asia", 1), 0)
     assert set(canary_entries) <= {link.entry for link in fleet.links}
     assert len(fleet.links) < 2 * subset.MIN_LINK_COUNT
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+async def test_worker_dials_the_last_replica_of_a_missing_revision(fleet, is_listed):
+    """An unlisted one is draining. The replicas that were removed after it are dead."""
+    link_subset = await fleet.settle_subset(("east", 1), 10)
+    linked_entries = {link.entry for link in fleet.links}
+    unlinked_entries = [entry for entry in ENTRIES if entry not in linked_entries]
+    last, *dead_entries = old_entries = [replace(entry, revision="0") for entry in unlinked_entries[:10]]
+    fleet.dead_addresses = {entry.address for entry in dead_entries}
+    link_subset.apply_update(DirectoryUpdate(old_entries, []))
+    link_subset.apply_update(DirectoryUpdate([], [entry.slot_id for entry in old_entries[is_listed:]]))
+    for _ in range(4):
+        link_subset.update_links()
+        await asyncio.sleep(0)
+        link_subset._dispatcher.resumer.targets.missing_revisions.add(("0", 1))
+    link_subset.update_links()
+    await asyncio.sleep(0)
+    await link_subset.close()
+    assert last in [link.entry for link in fleet.links]

@@ -73,6 +73,10 @@ class Residency:
         )
         return ApiError(421, "outside_geography", message)
 
+    def permits_region(self, api_key_id: int, region: str) -> bool:
+        geographies = self.geographies_by_key_id.get(api_key_id)
+        return geographies is None or self._geography_by_region.get(region) in geographies
+
     def permits_link(self, api_key_id: int, link: LocatedLink) -> bool:
         """An unknown region, or an overflow endpoint without a geography, is outside every limit."""
         if (geographies := self.geographies_by_key_id.get(api_key_id)) is None:

@@ -108,7 +108,9 @@ class Balancer:
         return [link.load.client_shares for link in self.links]
 
     def assign_key(self, request: CompletionRequest) -> None:
-        request.affinity_key = self.keys.choose_key(request)
+        """A continuation is admitted a second time, when its segments are gone. It keeps its key."""
+        if request.segments:
+            request.affinity_key = self.keys.choose_key(request)
         if self.groups.is_active:
             self.groups.assign_group(request)
         request.segments = []
@@ -148,21 +150,40 @@ class Balancer:
         if is_delayed:
             links = [link for link in sample_distinct_links(links) if link.load.has_short_queue()]
         if elapsed_s > REFUSAL_DEADLINE_S:
-            return self._choose_from_reserve(stream, self._list_short_queues(stream, links))
+            return self._choose_from_reserve(
+                stream, self._list_short_queues(stream, links), stream.token_count
+            )
         output_count = self._rules.estimate_output_tokens(request, 0)
         placement = Placement(request, client, output_count, elapsed_s, stream.failed_link)
         return self._chooser.choose_link(links, placement, self._get_holder(request))
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
         """Resumes use the slack above the limits, and so go before new requests. Evictable ones do not."""
-        if stream.token_count:
-            return self._choose_among_for_resume(stream, self.list_permitted_links(stream.request))
-        link = self._choose_among_for_resume(stream, self.list_assigned_links(stream.request))
+        if token_count := stream.token_count:
+            return self._choose_among_for_resume(
+                stream, self.list_permitted_links(stream.request), token_count
+            )
+        return self.choose_for_restart(stream)
+
+    def choose_for_restart(self, stream: Stream) -> ReplicaLink | None:
+        """Choose as if the stream had no transcript."""
+        link = self._choose_among_for_resume(stream, self.list_assigned_links(stream.request), 0)
         if (link is None or stream.has_left(link)) and _leave_canary(stream.request):
-            return self.choose_for_resume(stream) or link
+            return self.choose_for_restart(stream) or link
         return link
 
-    def _choose_among_for_resume(self, stream: Stream, links: list[ReplicaLink]) -> ReplicaLink | None:
+    def is_reserve_link(self, link: ReplicaLink) -> bool:
+        """Return whether the replica works, but choose_for_resume() may pass it over although it has room."""
+        is_regular = link in self._link_set and link.load.remaining_s == NO_NOTICE
+        return not (is_regular or link.is_overflow or link.is_ejected)
+
+    def has_time_for(self, stream: Stream, link: ReplicaLink) -> bool:
+        output_count = self._rules.estimate_output_tokens(stream.request, stream.token_count)
+        return self._rules.has_time_for(link, stream.request, output_count)
+
+    def _choose_among_for_resume(
+        self, stream: Stream, links: list[ReplicaLink], kept_token_count: int
+    ) -> ReplicaLink | None:
         links = links if stream.is_resume else self._list_short_queues(stream, links)
         if stream.is_evictable:
             links = [
@@ -172,7 +193,7 @@ class Balancer:
                 and link.load.has_spare_memory(stream.request.prompt_token_count)
                 and link.load.backlog_s <= self._bounds.short_prefill_wait_s
             ]
-        return self._choose_from_reserve(stream, links)
+        return self._choose_from_reserve(stream, links, kept_token_count)
 
     def should_evict(self, stream: Stream) -> bool:
         """Return whether a stream that found no link is flex on a full fleet. Otherwise it can wait."""
@@ -216,9 +237,11 @@ class Balancer:
         wait_s = arrived_at + self._bounds.max_total_wait_s - time.monotonic()
         return [link for link in links if link.round_trip_s + link.load.prefill_wait_s <= wait_s]
 
-    def _choose_from_reserve(self, stream: Stream, links: list[ReplicaLink]) -> ReplicaLink | None:
+    def _choose_from_reserve(
+        self, stream: Stream, links: list[ReplicaLink], kept_token_count: int
+    ) -> ReplicaLink | None:
         # A region's replicas die together, and a second cut would cost another first token. The preference
         # for the cell's own share must not outweigh that.
         lost_region_cost_s = self._first_token_s + OVERFLOW_COST_S * self.keys.has_reuse
         holder = self._get_holder(stream.request)
-        return choose_resume_link(links, stream, holder, self._rules, lost_region_cost_s)
+        return choose_resume_link(links, stream, holder, self._rules, lost_region_cost_s, kept_token_count)

@@ -76,11 +76,14 @@ class CapacityRules:
         return min(token_count, ASSUMED_MAX_TOKENS) if request.can_resume else token_count
 
     def can_finish(self, link: ReplicaLink, request: CompletionRequest, output_count: int) -> bool:
+        return link.is_ready and self.has_time_for(link, request, output_count)
+
+    def has_time_for(self, link: ReplicaLink, request: CompletionRequest, output_count: int) -> bool:
         load = link.load
         if request.endpoint not in load.resumable_endpoints:
             output_count = request.max_tokens or self._max_tokens
         longest_s = load.bounds.max_prefill_wait_s + output_count / load.bounds.tokens_per_s
-        return link.is_ready and load.remaining_s > longest_s
+        return load.remaining_s > longest_s
 
     def get_impairment(self, link: ReplicaLink, placement: Placement, *, is_holder: bool) -> Impairment:
         load, request = link.load, placement.request

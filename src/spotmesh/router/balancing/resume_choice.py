@@ -40,18 +40,19 @@ def choose_resume_link(
     holder: ReplicaLink | None,
     rules: CapacityRules,
     lost_region_cost_s: float,
+    kept_token_count: int,
 ) -> ReplicaLink | None:
-    """holder has the stream's conversation cached."""
+    """holder has the stream's conversation cached. kept_token_count is 0 if the answer starts again."""
     request = stream.request
-    output_count = rules.estimate_output_tokens(request, stream.token_count)
-    token_count = request.prompt_token_count + stream.token_count
+    output_count = rules.estimate_output_tokens(request, kept_token_count)
+    token_count = request.prompt_token_count + kept_token_count
 
     def is_candidate(link: ReplicaLink) -> bool:
         return (
             link.load.has_stream_room(request.choice_count, link.load.bounds.max_streams)
             and (stream.is_resume or link.load.has_memory_room(token_count))
             and rules.can_finish(link, request, output_count)
-            and (link.revision == stream.revision or not stream.token_count)
+            and (link.revision == stream.revision or not kept_token_count)
         )
 
     def get_rank(link: ReplicaLink) -> tuple[bool, bool, bool, float]:

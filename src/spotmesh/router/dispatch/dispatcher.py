@@ -233,6 +233,7 @@ class Dispatcher:
                     stream.send_keep_alive()
 
     def _update_balancer(self) -> None:
+        self.resumer.targets.clear_cache()
         links = [link for link in self.links if link.is_ready and not link.health.is_ejected]
         self.overflow.links = [link for link in links if link.is_overflow]
         links = [link for link in links if not link.is_overflow]

@@ -8,6 +8,7 @@ from spotmesh.router import errors
 from spotmesh.router.balancing.balancer import Balancer
 from spotmesh.router.balancing.resume_choice import has_spare_capacity, has_withheld_output, is_stall_lasting
 from spotmesh.router.dispatch.resumption import Resumer, iterate_attached_streams
+from spotmesh.router.dispatch.targets import Drawback, Target
 from spotmesh.router.replicas.health import SILENCE_EVACUATION_S, SILENCE_TIMEOUT_S
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.scheduling.batch_queue import BatchQueue
@@ -53,7 +54,7 @@ class Evacuator:
         # The engine generates on while its agent waits for a CPU, so the stream loses less by staying.
         if link.health.is_recovery_expected and not has_timed_out:
             return
-        if self._move_stream(stream, link, cause) or not has_timed_out:
+        if self._move_stream(stream, link, cause, is_last_attempt=has_timed_out) or not has_timed_out:
             return
         if stream.is_resumable or cause == "link_silent":
             stream.fail_locally(errors.STREAM_STALLED)
@@ -76,7 +77,9 @@ class Evacuator:
         health = link.health
         if health.stalled_s:
             self._attribution.record_outage(link)
-        has_target = bool(link.streams) and any(map(self._has_spare_speed, self._balancer.links))
+        has_target = bool(link.streams) and any(
+            self._has_spare_speed(other) for other in self._links if other is not link
+        )
         for stream in iterate_attached_streams(link):
             with stream.isolate_errors():
                 # Moving a stream without a token loses no work, and its TTFT target leaves no time to wait.
@@ -89,32 +92,41 @@ class Evacuator:
             if stream.link is not link:
                 yield
 
-    def _move_stream(self, stream: Stream, link: ReplicaLink, cause: str) -> bool:
-        """Leave a replica that may yet recover, but only if a better one can take the stream now."""
+    def _move_stream(
+        self, stream: Stream, link: ReplicaLink, cause: str, *, is_last_attempt: bool = False
+    ) -> bool:
+        """Leave a replica that may yet recover, but only if a better one can take the stream now.
+
+        After the last attempt the stream fails, so any replica is better.
+        """
         has_attempts = stream.failures is None or stream.failures.allows_move(is_optional=cause == "slow")
         is_movable = stream.is_resumable and not (stream.is_pinned and cause == "slow")
-        if not self._resumer.has_budget or not has_attempts or not is_movable:
+        if not ((self._resumer.has_budget or is_last_attempt) and has_attempts and is_movable):
             return False
-        may_recover = link.health.stalled_s and not is_stall_lasting(link)
+        may_recover = link.health.stalled_s and not (is_stall_lasting(link) or is_last_attempt)
         if may_recover and (self._lacks_spare_capacity or has_withheld_output(stream, link)):
             return False
         link.update_transcripts()
         failures = stream.record_cut(link, was_accepted=True)
         if link.health.stalled_s and self._attribution.is_cause_of_outage(stream, link):
             return False
-        self._resumer.assign_fleet_revision(stream)
-        target = self._attribution.choose_working_link(stream, failures) or self._balancer.choose_for_resume(
-            stream
-        )
-        if target is None or target is link or (cause == "slow" and not self._has_spare_speed(target)):
-            return False
-        if not is_stall_lasting(link) and not has_spare_capacity(target, stream):
-            self._lacks_spare_capacity = True
+        target = self._resumer.targets.choose_target(stream)
+        if target is None or not (is_last_attempt or self._is_worth_moving(stream, link, target, cause)):
             return False
         link.cancel_stream(stream, may_reconnect=stream.is_awaiting_replica)
         failures.add_move(is_optional=cause == "slow")
         self._resumer.resume_stream(stream, cause, is_charged=True)
         return True
+
+    def _is_worth_moving(self, stream: Stream, link: ReplicaLink, target: Target, cause: str) -> bool:
+        if cause == "slow" and not (target.drawback is Drawback.NONE and self._has_spare_speed(target.link)):
+            return False
+        if is_stall_lasting(link):
+            return True
+        if not has_spare_capacity(target.link, stream):
+            self._lacks_spare_capacity = True
+            return False
+        return target.drawback is not Drawback.RESTART
 
     def _should_migrate(self, stream: Stream, link: ReplicaLink) -> bool:
         """Leave once slowness has cost as much as a move at its start would have.

@@ -8,12 +8,12 @@ from spotmesh.protocol.bounds import REFUSAL_DEADLINE_S
 from spotmesh.protocol.envelope import MAX_LOST_REPLICAS
 from spotmesh.protocol.frames import Cut
 from spotmesh.protocol.openai import ApiError
-from spotmesh.protocol.replicas import OVERFLOW_REVISION
 from spotmesh.router import errors
 from spotmesh.router.admission.decision import Admission
 from spotmesh.router.balancing.balancer import Balancer
 from spotmesh.router.balancing.overflow import OverflowLinks
 from spotmesh.router.dispatch.attribution import FailureAttribution
+from spotmesh.router.dispatch.targets import Drawback, TargetChooser
 from spotmesh.router.replicas.health import SILENCE_TIMEOUT_S
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.scheduling.batch_queue import BatchQueue
@@ -58,6 +58,7 @@ class Resumer:
         self._queue: dict[Stream, bool] = {}
         """In order of arrival: whether the resume is charged to the budget."""
         self.attribution = FailureAttribution(config, balancer)
+        self.targets = TargetChooser(balancer, self.attribution, links)
         self._budget = float(MIN_RESUME_BUDGET_LIMIT)
 
     @property
@@ -232,42 +233,13 @@ class Resumer:
     def _start_resume(self, stream: Stream, *, is_charged: bool) -> bool:
         if is_charged and not self.has_budget:
             return False
-        self.assign_fleet_revision(stream)
-        link = self.attribution.choose_resume_link(stream)
-        if link is None and not self._has_revision(stream) and stream.discard_unseen_output():
-            link = self.attribution.choose_resume_link(stream)
-        if (link := link or self._choose_draining_link(stream)) is None:
+        if (target := self.targets.choose_target(stream)) is None:
             return False
+        if target.drawback is Drawback.RESTART:
+            stream.discard_unseen_output()
         self._budget -= is_charged
-        self._start_stream(stream, link)
+        self._start_stream(stream, target.link)
         return True
-
-    def _choose_draining_link(self, stream: Stream) -> ReplicaLink | None:
-        """At the end of a rollout, only draining replicas can continue an answer of the old revision."""
-        if not stream.token_count or self._has_revision(stream):
-            return None
-        links = [
-            link
-            for link in self._links
-            if link.is_draining
-            and not link.is_overflow
-            and self._balancer.residency.permits_link(stream.request.api_key_id, link)
-            and link.revision == stream.revision
-            and not link.is_ejected
-            and link.load.has_stream_room(stream.request.choice_count, link.load.bounds.max_streams)
-        ]
-        return min(links, key=lambda link: (stream.has_left(link), link.load.cost), default=None)
-
-    def assign_fleet_revision(self, stream: Stream) -> None:
-        """Any revision may continue an answer of the overflow endpoint."""
-        if stream.revision == OVERFLOW_REVISION and (
-            links := self._balancer.list_assigned_links(stream.request)
-        ):
-            stream.revision = min(links, key=lambda link: link.load.cost).revision
-
-    def _has_revision(self, stream: Stream) -> bool:
-        links = self._balancer.list_permitted_links(stream.request)
-        return any(link.revision == stream.revision for link in links)
 
     def _start_stream(self, stream: Stream, link: ReplicaLink) -> None:
         link.start_stream(stream)

@@ -14,7 +14,7 @@ import math
 import random
 import time
 import zlib
-from collections import Counter
+from collections import Counter, OrderedDict
 from dataclasses import dataclass
 from operator import attrgetter
 
@@ -47,6 +47,9 @@ RETRY_DELAY_RANGE_S = (0.25, 4.0)
 RECONNECT_DIAL_TIMEOUT_S = 1.0
 """Beyond the handshakes' round trips. Afterwards, the client's text continues on another replica."""
 HANDSHAKE_ROUND_TRIPS = 3
+MAX_REMOVED_ENTRIES = 1024
+DIALS_PER_MISSING_REVISION = 4
+"""In each update. Most removed replicas are dead, and their dials fail."""
 
 
 @dataclass(eq=False, slots=True)
@@ -127,6 +130,8 @@ class LinkSubset:
         """The second counts only listed candidates."""
         self._candidates: dict[str, _Candidate] = {}
         self._ranking: list[_Candidate] = []
+        self._removed_entries: OrderedDict[str, ReplicaEntry] = OrderedDict()
+        """Oldest first. The directory omits draining replicas, which may be the last of their revision."""
         self._tasks: set[asyncio.Task[None]] = set()
         dispatcher.reconnector.dial_replica = self.dial_replica
         self.set_config(config)
@@ -146,9 +151,7 @@ class LinkSubset:
 
     def dial_replica(self, entry: ReplicaEntry) -> float:
         """Link to the replica that a cursor names, and return the time until which that is worth a wait."""
-        if (candidate := self._candidates.get(entry.slot_id)) is None:
-            candidate = self._add_candidate(entry)
-            candidate.is_listed, self._ranked_for_reuse = False, None
+        candidate = self._get_candidate(entry)
         # One failure may be this worker's own pause.
         if candidate.failure_count > 1:
             return -math.inf
@@ -165,7 +168,11 @@ class LinkSubset:
         for slot_id in update.removed_slot_ids:
             if candidate := self._candidates.get(slot_id):
                 candidate.is_listed = False
+                self._removed_entries[slot_id] = candidate.entry
+        while len(self._removed_entries) > MAX_REMOVED_ENTRIES:
+            self._removed_entries.popitem(last=False)
         for entry in update.added:
+            self._removed_entries.pop(entry.slot_id, None)
             if candidate := self._candidates.get(entry.slot_id):
                 candidate.entry, candidate.is_listed = entry, True
             else:
@@ -179,6 +186,9 @@ class LinkSubset:
         self._ranked_for_reuse = None
 
     def update_links(self) -> None:
+        missing_revisions = self._dispatcher.resumer.targets.missing_revisions
+        while missing_revisions:
+            self._dial_revision(*missing_revisions.pop())
         has_reuse = self._detect_conversations()
         if self._ranked_for_reuse is not has_reuse:
             self._rank_candidates(has_reuse)
@@ -250,6 +260,30 @@ class LinkSubset:
         return balancer.keys.has_reuse and (
             balancer.keys.has_seen_follow_up or bool(self._has_joined_conversations)
         )
+
+    def _dial_revision(self, revision: str, api_key_id: int) -> None:
+        """Link to replicas outside the subset, for streams that no linked replica can continue."""
+        listed_entries = (each.entry for each in self._ranking if each.is_listed)
+        residency, now = self._dispatcher.residency, time.monotonic()
+        pending_count = sum(bool(each.link and not each.link.revision) for each in self._ranking)
+        free_count = min(DIALS_PER_MISSING_REVISION, 3 * MAX_PENDING_DIALS - pending_count)
+        for entry in [*listed_entries, *reversed(self._removed_entries.values())]:
+            if free_count <= 0:
+                return
+            if entry.revision != revision or not residency.permits_region(api_key_id, entry.region):
+                continue
+            candidate = self._get_candidate(entry)
+            if candidate.link is None and not candidate.failure_count:
+                candidate.needed_until = now + self._stall_timeout_s
+                self._dial_candidate(candidate)
+                free_count -= 1
+
+    def _get_candidate(self, entry: ReplicaEntry) -> _Candidate:
+        """Add an unlisted one if necessary."""
+        if (candidate := self._candidates.get(entry.slot_id)) is None:
+            candidate = self._add_candidate(entry)
+            candidate.is_listed, self._ranked_for_reuse = False, None
+        return candidate
 
     def _add_candidate(self, entry: ReplicaEntry) -> _Candidate:
         round_trip_s = self._round_trips_s.get(entry.region, max(self._round_trips_s.values()))
@@ -344,6 +378,7 @@ class LinkSubset:
             await link.closed.wait()
         except (OSError, ConfigError):
             link.is_retiring = False
+            self._removed_entries.pop(candidate.entry.slot_id, None)
         finally:
             if link.is_open:
                 link.close()

@@ -126,6 +126,11 @@ class Stream(AccountedStream):
         return not (self._is_sealed and self._has_client_output)
 
     @property
+    def can_restart(self) -> bool:
+        """There is output, of which the client has seen nothing."""
+        return bool(self.transcript or self._is_sealed) and not self._has_client_output
+
+    @property
     def is_evictable(self) -> bool:
         """Without output for the client, an eviction would be a late refusal."""
         return self.request.is_flex and self._has_output
@@ -155,15 +160,13 @@ class Stream(AccountedStream):
         if self._is_sealed:
             self.discard_unseen_output()
 
-    def discard_unseen_output(self) -> bool:
-        """Return whether there was output that the client had not seen, so that the answer starts again."""
-        if self._has_client_output or not (self.transcript or self._is_sealed):
-            return False
+    def discard_unseen_output(self) -> None:
+        if not self.can_restart:
+            return
         self.transcript.clear()
         self._held_output, self._has_output, self._is_sealed = b"", False, False
         if self.state is State.HOLDING:
             self._move_to(State.WAITING)
-        return True
 
     def write_output(self, data: bytes, sent_size: int | None = None) -> Send | None:
         """Return a function that takes the next output directly, if nothing is buffered ahead of it.
