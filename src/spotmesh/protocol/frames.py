@@ -36,9 +36,9 @@ STATUS_INTERVAL_S = 0.2
 CHUNK_FORMAT = b"%x\r\n%b\r\n"
 COUNT_TIMEOUT_S = 10.0
 RECONNECT_GRACE_S = 3.0
-"""An answer waits this long for a client whose connection has ended."""
+"""A busy replica generates this long for a client that has no connection, but could continue elsewhere."""
 RETENTION_S = 75.0
-"""For a finished answer. It covers a client's longest silence timeout, and then its reconnect timeout."""
+"""For a finished or detached answer. It covers a client's longest silence timeout and reconnect timeout."""
 
 
 class Message(msgspec.Struct, array_like=True, gc=False):

@@ -46,6 +46,12 @@ CURRENT_ID_REFUSED = ApiError(
 STREAM_LOST = ApiError(
     410, "stream_lost", "This router reaches no replica that retains the answer or can continue it."
 )
+TRANSCRIPT_TOO_LONG = ApiError(
+    410,
+    "stream_lost",
+    "No replica retains the answer, and its transcript has more entries than its token limit allows.",
+)
+KEY_REMOVED = ApiError(401, "invalid_api_key", "No replica retains the answer, and its API key was removed.")
 REPLICA_UNREACHABLE = ApiError(410, "replica_unreachable", "This router cannot reach the cursor's replica.")
 """Only for an attach-only reconnect, which the client repeats elsewhere."""
 REPLICA_SILENT = ApiError(409, "request_in_progress", "The replica that has this answer is silent. Retry.")

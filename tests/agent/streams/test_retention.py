@@ -7,7 +7,6 @@ import pytest
 from spotmesh.agent.session import WorkerSession
 from spotmesh.agent.streams import retention
 from spotmesh.agent.streams.endings import ENDING_RETENTION_S
-from spotmesh.agent.streams.retention import IDLE_RECONNECT_GRACE_S
 from spotmesh.protocol.envelope import RECONNECT_TIMEOUT_S, SILENCE_TIMEOUT_S
 from spotmesh.protocol.frames import (
     RECONNECT_GRACE_S,
@@ -40,7 +39,7 @@ class Worker:
         start = Start(
             stream_id, "id", "chat", json.dumps(body | fields).encode(), Workload(1, "committed"), "c", 0
         )
-        start.handle = handle
+        start.handle, start.is_streaming = handle, fields.get("stream", True)
         self.session.start_stream(start)
 
     def attach_answer(self, handle, attach_number=1, offset=0, is_recent=False):
@@ -59,20 +58,27 @@ def plane(tmp_path):
         yield plane
 
 
+@pytest.mark.parametrize("is_worker_lost", [True, False])
 @pytest.mark.parametrize(
-    ("is_worker_lost", "is_busy", "grace_s"),
+    ("kind", "is_busy", "grace_s"),
     [
-        (False, False, RECONNECT_GRACE_S),
-        (True, True, RECONNECT_GRACE_S),
-        (True, False, IDLE_RECONNECT_GRACE_S),
+        ("text", False, RETENTION_S),
+        ("text", True, RECONNECT_GRACE_S),
+        ("reply", True, RECONNECT_GRACE_S),
+        ("sealed", True, RETENTION_S),
+        ("private", True, RETENTION_S),
     ],
 )
-def test_answer_without_a_client_generates_only_for_its_grace_period(plane, is_worker_lost, is_busy, grace_s):
+def test_answer_without_a_client_generates_only_for_its_grace_period(
+    plane, is_worker_lost, kind, is_busy, grace_s
+):
     worker, other_worker, replica = Worker(plane), Worker(plane), plane.replicas[0]
-    worker.start_answer(b"a", 4000)
+    worker.start_answer(b"a", 20_000, stream=kind != "reply", include_reasoning=kind != "private")
+    if kind == "sealed":
+        worker.session.generations[1].seal()
     for _ in range(3 * is_busy):
-        other_worker.start_answer(b"", 4000)
-    worker.session.close() if is_worker_lost else worker.session.detach_stream(1, is_worker_lost=False)
+        other_worker.start_answer(b"", 20_000)
+    worker.session.close() if is_worker_lost else worker.session.detach_stream(1)
     plane.loop.run_for(grace_s - 0.1)
     assert replica.stream_count == 1 + 3 * is_busy
     plane.loop.run_for(SWEEP_S)

@@ -152,7 +152,7 @@ async def test_bad_clients_harm_no_healthy_stream_and_leave_nothing_behind(
         for worker in workers:
             memory = worker._api.memory
             budgets = [memory.uploads, memory.keyless_requests, memory.open_requests, memory.unread_responses]
-            assert {each.used_bytes for each in (*budgets, *memory.uploads_by_key_id.values())} == {0}
+            assert {each.used_bytes for each in (*budgets, *memory.uploads.budgets_by_key_id.values())} == {0}
             assert not worker.dispatcher.streams and not worker.dispatcher.admission.shedder.open_count
             assert not worker.dispatcher.resumer.queued_count
             assert not any(link.streams for link in worker.dispatcher.links)

@@ -112,9 +112,12 @@ def decode_transcript(transcript: bytes) -> Prefix:
     return prefix
 
 
-def decode_trusted_part(transcript: bytes, client_size: int) -> Prefix:
-    """Return what follows the first client_size bytes, which came from the client and may be forged."""
-    client_prefix = decode_transcript(transcript[:client_size])
+def decode_trusted_part(transcript: bytes, client_size: int, prefix: Prefix) -> Prefix:
+    """Return what follows the first client_size bytes, which came from the client and may be forged.
+
+    prefix is that of the whole transcript.
+    """
+    client_prefix = prefix if client_size == len(transcript) else decode_transcript(transcript[:client_size])
     if not (0 <= client_prefix.token_count <= client_size and TEXT_LABELS.issuperset(client_prefix.texts)):
         raise NotResumableError("the client's transcript has an impossible token count or an unknown label")
     return decode_transcript(transcript[client_size:])

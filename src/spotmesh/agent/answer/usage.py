@@ -24,7 +24,9 @@ class UsageCounter:
         self._output = output
         self._first_cached_tokens = prefix.cached_tokens
         transcript, client_size = generation.request.transcript, generation.request.client_transcript_size
-        self._trusted_part = None if client_size is None else decode_trusted_part(transcript, client_size)
+        self._trusted_part = (
+            None if client_size is None else decode_trusted_part(transcript, client_size, prefix)
+        )
         self.known_prompt_tokens = (self._trusted_part or prefix).prompt_tokens
         """An engine's count of the client's prompt, without the prefix. 0 if there is none yet."""
         self.reset()

@@ -79,6 +79,11 @@ class Recorder:
         finish_size = len(self.finish.end) + len(self.finish.last_output) if self.finish else 0
         return self._size + len(self._transcript) + finish_size
 
+    @property
+    def is_continuable(self) -> bool:
+        """Another replica can continue the records from their own entries."""
+        return not self._seals
+
     def record_seal(self, seal: MarkNonResumable) -> None:
         self._seals.append(seal)
 
@@ -121,6 +126,10 @@ class _PrivateRecorder(Recorder):
     """For a transcript with text that the client must not see yet, or at all. Its own copy is sealed."""
 
     __slots__ = ()
+
+    @property
+    def is_continuable(self) -> bool:
+        return False
 
     def take_output(self) -> tuple[bytes, bytes]:
         events, entries = self.source.take_output()

@@ -18,15 +18,12 @@ from spotmesh.protocol.frames import (
     Abandon,
     Abandoned,
     Attach,
-    Attached,
     Cut,
     Detach,
     Start,
 )
 from spotmesh.protocol.usage import count_transcript_usage
 
-IDLE_RECONNECT_GRACE_S = 10.0
-"""Replaces RECONNECT_GRACE_S after the loss of a worker, while no other request needs the capacity."""
 DRAIN_RETENTION_S = 30.0
 """A drain is billed, so it waits only for the ledger's commit timeout and a few reconnects."""
 MAX_RETAINED_BYTES = 256 << 20
@@ -47,7 +44,7 @@ class _Answer:
     """A worker may have received its Finish."""
     is_replayable: bool = True
     busy_deadline: float = math.inf
-    """It applies while the replica is busy."""
+    """It applies while the replica is busy, unless stopping would lose the answer."""
     deadline: float = math.inf
     charged_size: int = 0
     has_owner: bool = True
@@ -58,6 +55,12 @@ class _Answer:
     """The part of sent_size that they record and charge. A lost worker does neither."""
     is_settled: bool = False
     """An earlier owner has had the Finish."""
+
+    @property
+    def survives_stop(self) -> bool:
+        """Its client can have it continued, or started again, on another replica."""
+        is_streaming = self.generation is not None and self.generation.request.is_streaming
+        return self.recorder.is_continuable or not is_streaming
 
 
 class AnswerStore:
@@ -159,7 +162,7 @@ class AnswerStore:
         )
         return Abandoned(abandon.stream_id, usage, usage.completion_tokens - client_count)
 
-    def detach_answer(self, request: Start, *, is_worker_lost: bool) -> bool:
+    def detach_answer(self, request: Start) -> bool:
         """Let the generation run without a worker. Return False if no client can reconnect to it."""
         if (answer := self._running.get(request.handle)) is None or not answer.is_replayable:
             return False
@@ -167,8 +170,7 @@ class AnswerStore:
             answer.has_owner, answer.sent_size = False, len(answer.recorder.get_transcript())
         self._move_answer(answer, self, next(self._stream_ids))
         now = self._get_time()
-        answer.busy_deadline = now + RECONNECT_GRACE_S
-        answer.deadline = now + IDLE_RECONNECT_GRACE_S if is_worker_lost else answer.busy_deadline
+        answer.busy_deadline, answer.deadline = now + RECONNECT_GRACE_S, now + RETENTION_S
         return True
 
     def abandon_answer(self, handle: bytes) -> None:
@@ -237,7 +239,8 @@ class AnswerStore:
                 if not answer.is_replayable:
                     answer.recorder.clear()
                 self._update_size(answer)
-            if answer.deadline <= now or (answer.busy_deadline <= now and self._is_busy()):
+            must_yield = answer.busy_deadline <= now and self._is_busy() and answer.survives_stop
+            if answer.deadline <= now or must_yield:
                 self._stop_generation(answer)
         self._evict_finished_answers(now)
         if self.size > self._max_bytes:
@@ -246,8 +249,9 @@ class AnswerStore:
         self._schedule_sweep()
 
     def _clear_largest_answers(self) -> None:
-        """They go on generating, and a client that reconnects continues from its own text."""
-        for answer in sorted(self._running.values(), key=lambda answer: -answer.charged_size):
+        """They go on generating, and a client that reconnects continues from its own text, if it can."""
+        answers = self._running.values()
+        for answer in sorted(answers, key=lambda answer: (not answer.survives_stop, -answer.charged_size)):
             if self.size <= self._max_bytes:
                 return
             answer.is_replayable = False

@@ -3,6 +3,8 @@
 import itertools
 import secrets
 import time
+from collections import OrderedDict
+from typing import NamedTuple
 from urllib.parse import unquote
 
 import msgspec
@@ -16,14 +18,23 @@ from spotmesh.router.dispatch.completion_api import CompletionApi
 from spotmesh.router.dispatch.dispatcher import Dispatcher
 from spotmesh.router.dispatch.rejection import format_id_header, reject_request
 from spotmesh.router.dispatch.resident_streams import relocate_streams
+from spotmesh.router.dispatch.resume_api import get_transcript_size, has_cursor
 from spotmesh.router.http import routes
 from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.http.memory_budget import WorkerMemory
 from spotmesh.router.http.request_reader import HttpRequest
 from spotmesh.router.http.responses import CORS_HEADERS, format_options_headers
-from spotmesh.router.streams.cursor import CursorCodec
+from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S, CursorCodec
 from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.router.telemetry.summary import DRAINING_REASON
+
+
+class _RemovedKey(NamedTuple):
+    """Until expires_at, its open streams can present their cursors and receipts."""
+
+    expires_at: float
+    is_flex: bool
+    options: ApiKey | None
 
 
 class Api:
@@ -38,6 +49,8 @@ class Api:
         self._keys: dict[bytes, bool] = {}
         """Whether each secret is a flex key. There may be millions, so its ID is computed when it is used."""
         self._keys_with_options: dict[bytes, ApiKey] = {}
+        self._removed_keys: OrderedDict[bytes, _RemovedKey] = OrderedDict()
+        """In order of expiry."""
         self._id_headers = [
             b"idempotency-key",
             *(name.lower().encode() for name in self.limits.request_id_headers),
@@ -58,8 +71,14 @@ class Api:
 
     def set_keys(self, message: ApiKeys) -> None:
         self._keys.update({secret: secret in message.flex_keys for secret in message.keys})
+        removed_keys, now = self._removed_keys, time.monotonic()
+        while removed_keys and next(iter(removed_keys.values())).expires_at <= now:
+            removed_keys.popitem(last=False)
         for secret in message.removed_keys:
-            self._keys.pop(secret, None)
+            if (is_flex := self._keys.pop(secret, None)) is not None:
+                options = self._keys_with_options.get(secret)
+                removed_keys[secret] = _RemovedKey(now + CURSOR_LIFETIME_S, is_flex, options)
+                removed_keys.move_to_end(secret)
         for secret in message.keys | message.removed_keys:
             self._keys_with_options.pop(secret, None)
         self._keys_with_options.update(message.keys_with_options)
@@ -102,12 +121,17 @@ class Api:
         request.path, request.endpoint = path, endpoint
         secret = next(filter(self._keys.__contains__, routes.get_secrets(headers)), None)
         request.budget = self.memory.keyless_requests
+        if endpoint and method == b"POST" and path != routes.COUNT_PATH and has_cursor(request):
+            request.is_reconnect, request.transcript_size = True, get_transcript_size(request)
         if secret is not None:
             request.secret, request.api_key = secret, describe_key(secret, is_flex=self._keys[secret])
-            request.budget = self.memory.uploads_by_key_id[request.api_key.id]
+            uploads = self.memory.reconnect_uploads if request.is_reconnect else self.memory.uploads
+            request.budget = uploads.get_key_budget(request.api_key.id)
             self._keyless_connections.pop(connection, None)
             if secret in self._keys_with_options and (error := self._find_residency_error(request)):
                 raise error
+        elif self._apply_removed_key(request):
+            self._keyless_connections.pop(connection, None)
         elif method != b"OPTIONS" and path not in routes.PROBE_PATHS:
             raise _create_key_error()
         elif headers.get(b"content-length", b"0") != b"0" or b"transfer-encoding" in headers:
@@ -125,11 +149,14 @@ class Api:
         error, client_id = request.error, None
         # The keys may have changed while the body arrived, or while the request was pipelined.
         if (is_flex := self._keys.get(request.secret)) is not None:
+            request.is_key_removed = False
             request.api_key = self._keys_with_options.get(request.secret) or ApiKey(
                 request.api_key.id, is_flex
             )
             if request.api_key.geographies is not None:
                 error = error or self._find_residency_error(request)
+        elif self._apply_removed_key(request):
+            error = error or self._find_residency_error(request)
         elif request.secret and request.path not in routes.PROBE_PATHS:
             error = _create_key_error()
         elif connection.unsent and connection in self._keyless_connections:
@@ -158,6 +185,15 @@ class Api:
                 connection.respond(200, self._get_resource(request), format_id_header(request))
         except ApiError as raised:
             reject_request(self._dispatcher, connection, request, raised)
+
+    def _apply_removed_key(self, request: HttpRequest) -> bool:
+        """Return whether the request may continue an open stream of a removed key, and then set that key."""
+        for secret in routes.get_secrets(request.headers) if request.is_reconnect else ():
+            if (key := self._removed_keys.get(secret)) and time.monotonic() < key.expires_at:
+                request.secret, request.is_key_removed = secret, True
+                request.api_key = key.options or describe_key(secret, is_flex=key.is_flex)
+                return True
+        return False
 
     def _find_residency_error(self, request: HttpRequest) -> ApiError | None:
         return self._residency.find_router_error(request.api_key.id) if request.method == b"POST" else None

@@ -47,9 +47,7 @@ class CompletionApi:
         self._model, self._model_aliases = config.model, config.model_aliases
         self._withhold = config.engine.withhold
         self._dispatcher = dispatcher
-        self._resume_api = ResumeApi(
-            dispatcher, codec, self._parse_request, lambda: self._limits.max_body_bytes
-        )
+        self._resume_api = ResumeApi(dispatcher, codec, self._parse_request, lambda: self._limits)
         self._admission = dispatcher.admission
         self._counters = dispatcher.counters
 

@@ -92,8 +92,7 @@ class Dispatcher:
         self.streams.add(stream)
         if self.usage_recorder is not None:
             stream.start_usage_record(self.usage_recorder)
-        if stream.request.is_streaming:
-            self._streams_before_keep_alive[stream] = None
+        self._streams_before_keep_alive[stream] = None
         self.flex_stream_count += stream.request.is_flex
         self.admission.shedder.add_stream(stream.tenant, _count_standard_sequences(stream))
         self.resumer.record_admission()

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from typing import cast
 
+from spotmesh.config.router import LimitsConfig
 from spotmesh.protocol import envelope
 from spotmesh.protocol.frames import Endpoint
 from spotmesh.protocol.ledger import RequestKey
@@ -19,6 +20,13 @@ from spotmesh.router.streams.cursor import INVALID_CURSOR, CursorCodec, ParsedFi
 from spotmesh.router.streams.receipt import ReceiptStream
 from spotmesh.router.streams.resumable import ResumableStream
 
+MAX_TRANSCRIPT_BYTES = 32 << 20
+"""With the largest body, it fits into a frame to an agent."""
+MAX_ARRAYS_PER_TOKEN = 3
+MAX_DELIMITERS_PER_TOKEN = 32
+TOKEN_LIMIT_MARGIN = 1024
+"""A token adds at most one entry of two arrays to a transcript. The rest allows for the answer's own text."""
+
 _HEADER_NAME, _NEW_RESPONSE = envelope.RESUME_HEADER.lower().encode(), envelope.NEW_RESPONSE.encode()
 _FAILOVER_SUFFIX, _COMMIT_REQUEST = envelope.FAILOVER_SUFFIX.encode(), envelope.COMMIT_REQUEST.encode()
 _REPLACEABLE_SUFFIX, _LOST_SUFFIX = envelope.REPLACEABLE_SUFFIX.encode(), envelope.LOST_SUFFIX.encode()
@@ -26,6 +34,7 @@ _NEW_HEADERS = (_NEW_RESPONSE, _NEW_RESPONSE + _FAILOVER_SUFFIX)
 _COMMIT_HEADERS = (_COMMIT_REQUEST, _COMMIT_REQUEST + envelope.RETRY_SUFFIX.encode())
 _match_lost_suffix = re.compile(rb"(.*)%b(\d{1,9})" % re.escape(_LOST_SUFFIX)).fullmatch
 _match_empty_position = re.compile(rb"[^.]+\.0\.\d+\.0(\.|$)").match
+_match_transcript_size = re.compile(rb"[^.]+\.\d+\.\d+\.(\d{1,15})").match
 _find_stream_field = re.compile(rb'"stream"\s*:\s*true').search
 
 
@@ -45,6 +54,12 @@ def has_cursor(request: HttpRequest) -> bool:
     return _HEADER_NAME in request.headers and _split_header(request)[0] not in _NEW_HEADERS
 
 
+def get_transcript_size(request: HttpRequest) -> int:
+    """For a request with a cursor, whose body may exceed limits.max_body_bytes by the result."""
+    match = _match_transcript_size(request.headers[_HEADER_NAME].strip())
+    return min(int(match[1]), MAX_TRANSCRIPT_BYTES) if match else 0
+
+
 def has_receipt(request: HttpRequest) -> bool:
     return request.headers.get(_HEADER_NAME, b"").strip() in _COMMIT_HEADERS
 
@@ -59,6 +74,15 @@ def can_fail_over(request: HttpRequest) -> bool:
     return _FAILOVER_SUFFIX in request.headers.get(_HEADER_NAME, b"")
 
 
+def _is_plausible_transcript(transcript: bytes, max_tokens: int) -> bool:
+    """Bound the JSON values that a router or an agent would decode on its event loop."""
+    token_count = max_tokens + TOKEN_LIMIT_MARGIN
+    if transcript.count(b"[") > MAX_ARRAYS_PER_TOKEN * token_count:
+        return False
+    delimiter_count = len(transcript) - len(transcript.translate(None, b'{,:"'))
+    return delimiter_count <= MAX_DELIMITERS_PER_TOKEN * token_count
+
+
 def _get_bound_id(request: HttpRequest, key: RequestKey | None, is_replaceable: bool) -> bytes:
     """An ID that the router minted, or that the transport may replace, differs between exchanges."""
     return request.request_id if key and not is_replaceable else b""
@@ -70,12 +94,12 @@ class ResumeApi:
         dispatcher: Dispatcher,
         codec: CursorCodec,
         parse_body: Callable[[HttpRequest, ParsedFields | None], CompletionRequest],
-        get_max_body_size: Callable[[], int],
+        get_limits: Callable[[], LimitsConfig],
     ) -> None:
         self._dispatcher = dispatcher
         self._codec = codec
         self._parse_body = parse_body
-        self._get_max_body_size = get_max_body_size
+        self._get_limits = get_limits
 
     def create_stream(
         self,
@@ -102,7 +126,7 @@ class ResumeApi:
             binding,
         )
         stream.is_id_replaceable, stream.lost_replica_count = is_replaceable, lost_count
-        stream.max_receipt_size = self._get_max_body_size() if bound_id else 0
+        stream.max_receipt_size = self._get_limits().max_body_bytes if bound_id else 0
         dispatcher.reconnector.streams.add(stream)
         return stream
 
@@ -134,6 +158,14 @@ class ResumeApi:
         if cursor.fields is None:
             dispatcher.balancer.assign_key(completion)
         stream = self.create_stream(connection, request, key, completion, cursor.completion_id)
+        max_tokens = completion.max_tokens or self._get_limits().max_tokens
+        if request.is_key_removed:
+            # A continuation would let the key's holder choose a new prompt.
+            stream.continuation_error = errors.KEY_REMOVED
+        if not _is_plausible_transcript(reconnect.transcript, max_tokens):
+            # The cursor's replica needs no transcript, so it may still deliver the answer.
+            stream.continuation_error = errors.TRANSCRIPT_TOO_LONG
+            reconnect = reconnect._replace(transcript=b"")
         stream.restore_position(reconnect)
         dispatcher.key_limits.track_reconnect(stream, request.api_key)
         dispatcher.add_stream(stream, None, key)

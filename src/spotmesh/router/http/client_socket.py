@@ -41,6 +41,7 @@ class ClientSocket:
     __slots__ = (
         "_handle_readable",
         "_is_handshaking",
+        "_is_probing",
         "_loop",
         "_poller",
         "_socket",
@@ -68,6 +69,7 @@ class ClientSocket:
         self._tls = tls
         self.descriptor = accepted.fileno()
         self._loop = asyncio.get_running_loop()
+        self._is_probing = False
         self._is_handshaking = False
         """Another thread uses the socket."""
 
@@ -156,7 +158,13 @@ class ClientSocket:
         return retransmit_count > 0 or probe_count > 1
 
     def set_probing(self, is_enabled: bool) -> None:
-        """TCP keep-alives let is_unreachable() judge a client to which nothing is sent."""
+        """TCP keep-alives let is_unreachable() judge a client to which nothing is sent.
+
+        They also keep a NAT or a TCP load balancer from discarding the connection as idle.
+        """
+        if self.is_closed or is_enabled == self._is_probing:
+            return
+        self._is_probing = is_enabled
         for option, value in _KEEP_ALIVE_OPTIONS.items() if is_enabled else ():
             self._socket.setsockopt(socket.IPPROTO_TCP, option, value)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, is_enabled)

@@ -294,7 +294,9 @@ class HttpConnection(RequestReader):
         if not self._queue or self.is_busy():
             return
         self._request = request = self._queue.pop(0)
-        if not request.reserve_memory(self._application.memory.open_requests, len(request.body)):
+        memory = self._application.memory
+        budget = memory.open_requests if request.is_reconnect else memory.new_requests
+        if not request.reserve_memory(budget, len(request.body)):
             request.error = OUT_OF_MEMORY
         self._keeps_alive = request.keeps_alive and request.version == "1.1"
         self._has_stream_head, self._is_fetch_client = False, b"sec-fetch-mode" in request.headers
@@ -312,6 +314,7 @@ class HttpConnection(RequestReader):
         if (request := self._request) is not None:
             request.release_memory()
             self.last_request_id = request.request_id
+        self.set_probing(False)
         self._request = self.on_hang_up = self.on_stalled = self.on_caught_up = None
 
     def _reset_deadline(self) -> None:

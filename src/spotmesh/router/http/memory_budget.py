@@ -1,6 +1,6 @@
 """Bounds the bytes that one worker holds for its clients."""
 
-from collections import defaultdict
+from weakref import WeakValueDictionary
 
 from spotmesh.config.router import LimitsConfig
 
@@ -10,7 +10,7 @@ MAX_UPLOAD_SHARE_OF_KEY = 7 / 8
 
 
 class MemoryBudget:
-    __slots__ = ("_parent", "limit_bytes", "used_bytes")
+    __slots__ = ("__weakref__", "_parent", "limit_bytes", "used_bytes")
 
     def __init__(self, limit_bytes: int, parent: "MemoryBudget | None" = None) -> None:
         """Each reservation is also one of parent."""
@@ -33,21 +33,47 @@ class MemoryBudget:
             self._parent.release(size)
 
 
+class UploadBudget(MemoryBudget):
+    """No API key can take all of it."""
+
+    __slots__ = ("budgets_by_key_id",)
+
+    def __init__(self, limit_bytes: int, parent: MemoryBudget | None = None) -> None:
+        super().__init__(limit_bytes, parent)
+        self.budgets_by_key_id: WeakValueDictionary[int, MemoryBudget] = WeakValueDictionary()
+        """Each lasts as long as a request refers to it."""
+
+    def get_key_budget(self, api_key_id: int) -> MemoryBudget:
+        if (budget := self.budgets_by_key_id.get(api_key_id)) is None:
+            budget = MemoryBudget(int(self.limit_bytes * MAX_UPLOAD_SHARE_OF_KEY), self)
+            self.budgets_by_key_id[api_key_id] = budget
+        return budget
+
+
 class WorkerMemory:
     """Separate parts of max_buffered_bytes_per_worker, so that no kind of client starves another."""
 
-    __slots__ = ("keyless_requests", "open_requests", "unread_responses", "uploads", "uploads_by_key_id")
+    __slots__ = (
+        "keyless_requests",
+        "new_requests",
+        "open_requests",
+        "reconnect_uploads",
+        "unread_responses",
+        "uploads",
+    )
 
     def __init__(self, limits: LimitsConfig) -> None:
         total_bytes = limits.max_buffered_bytes_per_worker
-        self.uploads = uploads = MemoryBudget(total_bytes // 16)
+        self.uploads = uploads = UploadBudget(total_bytes // 16)
         """Requests that are arriving, or are pipelined behind another request."""
-        self.uploads_by_key_id: defaultdict[int, MemoryBudget] = defaultdict(
-            lambda: MemoryBudget(int(uploads.limit_bytes * MAX_UPLOAD_SHARE_OF_KEY), uploads)
-        )
         self.keyless_requests = MemoryBudget(total_bytes // 128)
-        """Pipelined probes and preflights."""
+        """Pipelined probes and preflights, and the uploads of removed keys."""
         self.unread_responses = MemoryBudget(total_bytes // 8)
         other_budgets = (uploads, self.keyless_requests, self.unread_responses)
         self.open_requests = MemoryBudget(total_bytes - sum(each.limit_bytes for each in other_budgets))
         """Bodies of the requests being answered, which a resume needs."""
+        open_bytes = self.open_requests.limit_bytes
+        self.new_requests = MemoryBudget(open_bytes - total_bytes // 16, self.open_requests)
+        """Open requests other than reconnects, for which they leave room."""
+        self.reconnect_uploads = UploadBudget(open_bytes // 2, self.open_requests)
+        """When a router dies, all of its clients upload their requests again at the same time."""

@@ -31,7 +31,11 @@ class HttpRequest(msgspec.Struct, gc=False):
     version: str
     keeps_alive: bool
     budget: MemoryBudget
-    """check_head() may replace it."""
+    """check_head() may replace it, and set the next two fields."""
+    is_reconnect: bool = False
+    """It continues an admitted request, whose JSON was scanned then."""
+    transcript_size: int = 0
+    """The bytes that its body may have beyond limits.max_body_bytes."""
     body: bytes = b""
     scanner: JsonScanner | None = None
     """Has scanned the parts of the body before the last."""
@@ -44,6 +48,7 @@ class HttpRequest(msgspec.Struct, gc=False):
     endpoint: str = ""
     api_key: ApiKey = DEFAULT_API_KEY
     secret: bytes = b""
+    is_key_removed: bool = False
     request_id: bytes = b""
     response_headers: bytes = b""
 
@@ -162,7 +167,7 @@ class RequestReader(ClientSocket):
         if self._parser.should_upgrade():
             return
         body = b"".join(self._body_parts)
-        self._check_body_size(len(body))
+        self._check_body_size(len(body) - request.transcript_size)
         if len(self._queue) >= MAX_PIPELINED_REQUESTS:
             message = f"At most {MAX_PIPELINED_REQUESTS} requests may be pipelined."
             raise ApiError(400, "too_many_pipelined_requests", message)
@@ -228,11 +233,12 @@ class RequestReader(ClientSocket):
             self._body_size += len(part)
             self._headers.clear()
             declared_size = int(request.headers.get(b"content-length", b"").lstrip(b"0").strip() or 0)
-            self._check_body_size(max(declared_size, self._body_size))
+            self._check_body_size(max(declared_size, self._body_size) - request.transcript_size)
             self._check_header_size(self._received_size - MAX_FRAMING_RATIO * self._body_size)
             self._reserve_upload(request, declared_size or max(self._body_size, self._received_size))
-            request.scanner = request.scanner or JsonScanner()
-            request.scanner.scan_part(part)
+            if not request.is_reconnect:
+                request.scanner = request.scanner or JsonScanner()
+                request.scanner.scan_part(part)
         self.handle_partial_request(request, is_first_read)
 
     def _reserve_upload(self, request: HttpRequest, size: int) -> None:

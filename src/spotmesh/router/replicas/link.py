@@ -121,13 +121,15 @@ class ReplicaLink(Link[AgentFrame]):
         self._transcripts: list[tuple[list[int], bytes]] = []
         self._written_sizes: defaultdict[int, int] = defaultdict(int)
         """The bytes of the chunks that each stream has been given."""
+        self._previous_written_sizes: dict[int, int] = {}
+        """At the last take_silent_streams()."""
         self._output_sizes: dict[int, int] = {}
         self._transcript_sizes: dict[int, int] = {}
         """From each stream's latest frame."""
         self._active_ids: set[int] = set()
         """The streams that had output since take_silent_streams()."""
         self._silent_since: dict[int, float] = {}
-        """For the streams that its last call returned: the first of the calls in a row that did."""
+        """For the streams that had none at its last call: the first of the calls in a row that found none."""
         self._output_times: dict[int, float] = {}
         """Each stream's last output. It costs time on the token path, so it is kept only during a notice."""
 
@@ -234,11 +236,16 @@ class ReplicaLink(Link[AgentFrame]):
         self._transcripts.clear()
 
     def take_silent_streams(self) -> list[Stream]:
-        """Return the streams without output since the previous call. The caller may write to them."""
-        silent_ids = self.streams.keys() - self._active_ids
+        """Return the streams that got no bytes since the previous call. The caller may write to them.
+
+        The empty output that announces a withheld first token does not count, since each resume has one.
+        """
+        inactive_ids, now = self.streams.keys() - self._active_ids, time.monotonic()
         self._active_ids.clear()
-        now = time.monotonic()
-        self._silent_since = {stream_id: self._silent_since.get(stream_id, now) for stream_id in silent_ids}
+        self._silent_since = {stream_id: self._silent_since.get(stream_id, now) for stream_id in inactive_ids}
+        get_size, get_previous_size = self._written_sizes.get, self._previous_written_sizes.get
+        silent_ids = [key for key in self.streams if get_size(key, 0) == get_previous_size(key, 0)]
+        self._previous_written_sizes = dict(self._written_sizes)
         for stream_id in silent_ids:
             self._senders.pop(stream_id, None)
         return [self.streams[stream_id] for stream_id in silent_ids]
@@ -362,13 +369,14 @@ class ReplicaLink(Link[AgentFrame]):
         if stream := self.streams.get(message.stream_id):
             with stream.isolate_errors():
                 self._apply_stream_message(stream, message)
-        elif isinstance(message, Abandoned):
-            self._abandon_callbacks.pop(message.stream_id)(message)
-        elif on_reply := self._count_callbacks.pop(message.stream_id, None):
-            try:
+            return
+        try:
+            if isinstance(message, Abandoned):
+                self._abandon_callbacks.pop(message.stream_id)(message)
+            elif on_reply := self._count_callbacks.pop(message.stream_id, None):
                 on_reply(cast(Response | Cut, message))
-            except Exception as error:
-                errors.log_internal_error(error)
+        except Exception as error:
+            errors.log_internal_error(error)
 
     def _apply_stream_message(self, stream: Stream, message: StreamMessage) -> None:
         if isinstance(message, Finish):

@@ -3,6 +3,7 @@
 import time
 from typing import TYPE_CHECKING, Protocol
 
+from spotmesh.protocol.openai import ApiError
 from spotmesh.protocol.replicas import ReplicaEntry
 from spotmesh.router.streams.failure_history import FailureHistory
 
@@ -31,6 +32,7 @@ class Assignment:
     __slots__ = (
         "attached_at",
         "client_transcript_size",
+        "continuation_error",
         "entry_count",
         "failed_link",
         "failures",
@@ -62,6 +64,8 @@ class Assignment:
         """The replica that the client's cursor names has not replied, so it may still retain the answer."""
         self.needs_admission = False
         """The client's cursor may be a replayed one, so a continuation is admitted like a new request."""
+        self.continuation_error: ApiError | None = None
+        """Set if only the replica that the client's cursor names may deliver the rest of the answer."""
         self.prompt_details = self.handle = b""
         self.client_transcript_size: int | None = None
         """This and handle are for Start. Only a ResumableStream sets them."""

@@ -84,12 +84,12 @@ class Attempt:
             self._send_commit(on_verdict)
             return
         # A commit uses up the ID, so it waits for the client, whose retry may meanwhile go elsewhere.
-        if self._connection.is_unreachable():
+        if gives_up_claim := self.has_claim and self._connection.is_unreachable():
             self._ledger.release(self.key, self._claim_token)
             self._claim_token = 0
 
         def continue_commit() -> None:
-            if not self.has_claim:
+            if gives_up_claim:
                 self.claim_id(on_claim_verdict)
             self._send_commit(on_verdict)
 
@@ -114,8 +114,6 @@ class Attempt:
             self._retry_timer.cancel()
 
     def _send_commit(self, on_verdict: VerdictCallback) -> None:
-        if not self._is_streaming:
-            self._connection.set_probing(False)
         if self._commit_token:
             self._ledger.commit(self.key, self._commit_token, on_verdict, self._is_final)
         else:

@@ -155,6 +155,7 @@ class ResumableStream(EnvelopeStream):
     def accept_replay(self, attached: Attached) -> None:
         self.transcript[:], self.client_transcript_size = attached.transcript, attached.client_transcript_size
         self.is_awaiting_replica = self.needs_admission = False
+        self.continuation_error = None
         assert self.reconnect is not None
         self.continuation_id = self.reconnect.cursor.continuation_id
         self.inherit_charge(self.reconnect.cursor.charged_token_count, attached)
@@ -187,13 +188,12 @@ class ResumableStream(EnvelopeStream):
         needs_new_id = self.is_id_replaceable and error.status == 409 and self.has_head
         if (error in errors.ROUTER_FAULTS or needs_new_id) and self.release_client():
             return
-        is_lost = error is errors.REPLICA_FAILED and self._has_client_output and not self.has_head
-        if is_lost:
+        needs_replica = self._has_client_output or self.continuation_error
+        if error is errors.REPLICA_FAILED and needs_replica and not self.has_head:
             # A replica whose link is still open may only be paused.
             replica = self.reconnect.cursor.replica if self.reconnect and self.is_awaiting_replica else None
-            error = (
-                errors.REPLICA_SILENT if replica and self._registry.get_link(replica) else errors.STREAM_LOST
-            )
+            is_silent = replica and self._registry.get_link(replica)
+            error = errors.REPLICA_SILENT if is_silent else self.continuation_error or errors.STREAM_LOST
         super().fail(error)
 
     def fail_locally(self, error: ApiError) -> None:

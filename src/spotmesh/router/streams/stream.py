@@ -123,7 +123,7 @@ class Stream(AccountedStream):
 
     @property
     def is_resumable(self) -> bool:
-        return not (self._is_sealed and self._has_client_output)
+        return not ((self._is_sealed and self._has_client_output) or self.continuation_error)
 
     @property
     def can_restart(self) -> bool:
@@ -195,7 +195,10 @@ class Stream(AccountedStream):
         self._connection.write(KEEP_ALIVE_CHUNK)
 
     def send_overdue_head(self) -> None:
-        if not self.has_head:
+        """A reply's head must wait for its status, so TCP keep-alives take its place."""
+        if not self.request.is_streaming:
+            self._connection.set_probing(True)
+        elif not self.has_head:
             self.send_keep_alive()
 
     def commit(self, finish: Finish) -> None:
