@@ -118,8 +118,7 @@ def start_service(tmp_path, monkeypatch):
     monkeypatch.setattr(
         "spotmesh.router.auth.rate_limiter._WorkerAllowance.mean_output_tokens", RESERVED_OUTPUT_COUNT
     )
-    for name in ("RECONNECT_GRACE_S", "IDLE_RECONNECT_GRACE_S"):
-        monkeypatch.setattr(f"spotmesh.agent.streams.retention.{name}", 600)
+    monkeypatch.setattr("spotmesh.agent.streams.retention.RECONNECT_GRACE_S", 600)
 
     @contextlib.asynccontextmanager
     async def start(replica_count=1):
