@@ -4,7 +4,6 @@ import base64
 import contextlib
 import errno
 import hmac
-import logging
 from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
 from pathlib import Path
@@ -12,7 +11,6 @@ from typing import TYPE_CHECKING, Any
 
 import aiohttp
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import (
     CONTENT_TYPE_LATEST,
@@ -33,6 +31,7 @@ from spotmesh.runtime.credentials import (
 )
 from spotmesh.runtime.reload import register_reloader
 from spotmesh.runtime.resolver import HostResolver
+from spotmesh.runtime.server_log import install_server_log_filter
 from spotmesh.runtime.sockets import explain_listen_error
 
 if TYPE_CHECKING:
@@ -59,18 +58,6 @@ class _FunctionCollector:
 
     def collect(self) -> Iterable[Metric]:
         return self._collect_metrics()
-
-
-def _omit_request_text(record: logging.LogRecord) -> bool:
-    """The parser's errors quote the invalid line, which may hold the admin token."""
-    if record.exc_info and isinstance(error := record.exc_info[1], HttpProcessingError):
-        record.msg, record.args = f"{record.getMessage()}: {type(error).__name__}", ()
-        record.exc_info = None
-    return True
-
-
-_server_logger = logging.getLogger(__name__)
-_server_logger.addFilter(_omit_request_text)
 
 
 def _extract_token(request: web.Request) -> bytes:
@@ -186,7 +173,8 @@ async def serve_admin(
         context = create_tls_context(certificate, is_server=True)
     if certificates := list(filter(None, (client_port_tls, security.tls))):
         _register_certificate_expiry(registry, certificates)
-    runner = web.AppRunner(application, access_log=None, logger=_server_logger, shutdown_timeout=1)
+    install_server_log_filter()
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
     await runner.setup()
     try:
         site = web.TCPSite(runner, *split_address(address), ssl_context=context, reuse_port=reuse_port)

@@ -15,6 +15,7 @@ import uvloop
 from spotmesh.runtime.log_output import replace_standard_error
 from spotmesh.runtime.memory import release_free_pages
 from spotmesh.runtime.reload import reload_certificates
+from spotmesh.runtime.server_log import install_server_log_filter
 
 LoopFactory = Callable[[], asyncio.AbstractEventLoop]
 _STANDARD_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
@@ -48,6 +49,7 @@ def run_process(
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter())
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+    install_server_log_filter()
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     gc.freeze()
