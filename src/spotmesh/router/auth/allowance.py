@@ -41,15 +41,35 @@ class Allowance:
         self.requests = _create_bucket(requests_per_minute)
         self.tokens = _create_bucket(tokens_per_minute)
         self._attempts_per_s = self._attempted_at = 0.0
+        self._excesses: tuple[TokenBucket | None, ...] = (None, None)
+        """Each has a debt of the usage that a lowered limit did not take over."""
 
     def set_limits(self, requests_per_minute: int, tokens_per_minute: int, now: float) -> None:
-        """What was used stays used."""
-        old_limits, old_buckets = self.limits, (self.requests, self.tokens)
+        """What was used stays used, but a lowered limit takes no longer to refill than the old one would.
+
+        The excess counts again if the limit rises, as it does with each message while routers disagree.
+        """
+        old_states = zip(self.limits, (self.requests, self.tokens), self._excesses, strict=True)
         self.limits = requests_per_minute, tokens_per_minute
         self.requests, self.tokens = buckets = tuple(map(_create_bucket, self.limits))
-        for old_limit, old_bucket, bucket in zip(old_limits, old_buckets, buckets, strict=True):
-            if old_limit:
-                bucket.borrow_tokens(old_limit - old_bucket.get_token_count(now), now)
+        excesses: list[TokenBucket | None] = []
+        for (old_limit, old_bucket, old_excess), limit, bucket in zip(
+            old_states, self.limits, buckets, strict=True
+        ):
+            used_count = old_limit - old_bucket.get_token_count(now) if old_limit else 0.0
+            excess = None
+            if 0 < limit < old_limit:
+                excess = TokenBucket((old_limit - limit) / 60, 0)
+                kept_count = max(min(used_count, limit), used_count * limit / old_limit)
+                excess.borrow_tokens(used_count - kept_count, now)
+                used_count = kept_count
+            elif old_excess and limit == old_limit:
+                excess = old_excess
+            elif old_excess:
+                used_count -= old_excess.get_token_count(now)
+            bucket.borrow_tokens(used_count, now)
+            excesses.append(excess)
+        self._excesses = tuple(excesses)
 
     def add_attempts(self, count: int, now: float) -> float:
         """Return the recent attempts per second."""
