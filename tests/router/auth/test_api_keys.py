@@ -1,5 +1,6 @@
 import asyncio
 import base64
+import errno
 import itertools
 import random
 import uuid
@@ -17,7 +18,7 @@ from spotmesh.router.auth.api_keys import KeysFile, load_api_keys, read_keys_fil
 from spotmesh.router.auth.key_reloader import KeyGrants
 from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.runtime.credentials import read_secrets
-from tests.support.data_plane import create_config, wait_until
+from tests.support.data_plane import create_config, format_request, start_data_plane, wait_until
 from tests.support.residency import REGIONS
 
 OLD, NEW = "old-api-key-for-tests", "new-api-key-for#tests"
@@ -32,6 +33,7 @@ OLD, NEW = "old-api-key-for-tests", "new-api-key-for#tests"
         (f"\ufeff{NEW}\r\n\r\n".encode(), [NEW], None),
         (f"{OLD} revoked\n{NEW}\n".encode(), [NEW], "line 1"),
         (f"{NEW}\nshort\n".encode(), [NEW], "line 2"),
+        (f"{NEW}\nGroup A\n[flex]\n".encode(), [NEW], "line 2"),
         (f"# Jos\xe9\n{NEW}\n".encode("latin-1"), [NEW], None),
         (NEW.encode("utf-16"), [], "not UTF-8"),
         (None, [], "No such file"),
@@ -114,13 +116,59 @@ def test_repeated_line_cannot_widen_the_geographies(tmp_path, text, expected_geo
         *(f"KEY requests_per_minute={value}" for value in ("0", "-1", "1,000", "1e3", "\u0663", "9" * 5000)),
         "KEY\nKEY Geography=europe",
         "KEY geography:europe\nKEY",
-        "KEY name=acme\n  geography=europe",
+        *(
+            f"KEY name=acme\n  {line}"
+            for line in (
+                *("geography=europe", "flex", "flex geography=europe", "geography: europe", "geography:"),
+                *("geography = europe", "Geography=europe", "--geography europe", "- geography=europe"),
+                *("geograhpy=europe-west", "tokens-per-minute=1000", "Requests_Per_Minute 10", "region=eu"),
+                *("tokens_per_minute:1000", "\\\n geography=europe", "# EU\n\ngeography=europe"),
+            )
+        ),
+        "KEY,geography=europe",
     ],
 )
 def test_mistyped_limit_revokes_its_key(tmp_path, text):
-    (tmp_path / "keys").write_text(f"{NEW}\n" + text.replace("KEY", OLD) + "\n")
+    (tmp_path / "keys").write_text(text.replace("KEY", OLD) + f"\n{NEW}\n")
     keys_file = read_keys_file(str(tmp_path / "keys"))
     assert list(keys_file.keys) == [NEW.encode()] and "geography=NAME" in keys_file.errors[0]
+
+
+def test_lines_of_one_key_combine_their_options(tmp_path):
+    lines = ["name=acme group=a requests_per_minute=5 flex", "geography=us tokens_per_minute=7", ""]
+    lines.append("requests_per_minute=9 tokens_per_minute=6")
+    (path := tmp_path / "keys").write_text(f"{OLD} {lines[0]} geography=us tokens_per_minute=6\n")
+    expected = load_api_keys(str(path))
+    for order in itertools.permutations(lines):
+        path.write_text("".join(f"{OLD} {line}\n" for line in order))
+        assert load_api_keys(str(path)) == expected
+
+
+@pytest.mark.parametrize(
+    ("error_number", "expected_status"),
+    [(errno.EMFILE, 200), (errno.EIO, 200), (errno.ESTALE, 200), (errno.ENOENT, 401)],
+)
+async def test_valid_key_gets_401_only_if_the_file_is_gone(
+    tmp_path, monkeypatch, error_number, expected_status
+):
+    monkeypatch.setattr(key_grants, "RELOAD_INTERVAL_S", 0.01)
+    async with start_data_plane(tmp_path) as plane:
+
+        async def fetch_status():
+            return int((await plane.exchange(format_request({"prompt": "a", "max_tokens": 1})))[9:12])
+
+        grants, api = KeyGrants(str(tmp_path / "keys")), plane.worker._api
+        task = asyncio.create_task(grants.follow_file(api.set_keys))
+        read_bytes = Mock(side_effect=OSError(error_number, "cause"))
+        with patch.object(api_keys, "Path", lambda _: Mock(read_bytes=read_bytes)):
+            await wait_until(lambda: read_bytes.call_count > 3)
+            assert await fetch_status() == expected_status
+            assert (api.get_unready_reason() is None) == (expected_status == 200)
+            assert grants.errors == [f"{tmp_path}/keys: cause"]
+            assert next(grants.build_snapshot()).is_file_unreadable == (expected_status == 503)
+        await wait_until(lambda: not grants.errors and not next(grants.build_snapshot()).is_file_unreadable)
+        assert await fetch_status() == 200
+        task.cancel()
 
 
 @pytest.mark.parametrize(
@@ -185,6 +233,7 @@ async def test_key_changes_once_two_reads_agree_about_it(monkeypatch, reads, exp
 LINES = [
     *(name * 16 + option for name in (b"a", b"b", b"c", b"d", b"e") for option in (b"", b" flex")),
     *(b"a" * 16 + b" geography=x,y", b"a" * 16 + b" geography=y", b"b" * 16 + b" typo", b"geography=x"),
+    *(b"flex", b"a" * 16 + b" name=n tokens_per_minute=5", b"[heading]"),
     *(b"", b"# \xc3\xa9", b"invalid line", b"a" * 17, b"b" * 16 + b"\r", b"x\ry\x0c\xe2"),
 ]
 

@@ -5,6 +5,7 @@ rather than more: a mistyped line may have been meant to limit a key, so it revo
 """
 
 import codecs
+import errno
 import hashlib
 import itertools
 import re
@@ -35,7 +36,16 @@ _OPTIONS_RULE = (
     f"'tokens_per_minute=N', where N has only digits and is positive, "
     f"and NAME consists of {OPTION_VALUE_RULE}"
 )
+_LIMIT_NAME = r"(geograph(y|ies)|(request|token)s?[_-]?per[_-]?min(ute)?)"
+_match_option_like = re.compile(
+    rf"\W*{_LIMIT_NAME}(\W*$|:) | .*{_LIMIT_NAME}= | -*flex$ | [a-z_-]+=[\w.,-]+$ | (name|group)=",
+    re.IGNORECASE | re.VERBOSE,
+).match
+"""A limit in any spelling or without the space before it, or any NAME=VALUE."""
 _COMPARED_BLOCK_BYTES = 16 << 10
+_ABSENCE_ERRORS = (errno.ENOENT, errno.ENOTDIR)
+_LASTING_ERRORS = (errno.EACCES, errno.EPERM, errno.EISDIR, errno.ELOOP)
+"""They last until an operator acts, and the file may revoke any key meanwhile. All others are transient."""
 
 
 def split_line(line: str) -> list[str]:
@@ -51,21 +61,34 @@ def describe_key(secret: bytes, *, is_flex: bool = False) -> ApiKey:
     return ApiKey(_compute_id(secret, b"spotmesh-key-id"), is_flex)
 
 
-def _create_key(secret: bytes, options: dict[str, str], earlier_key: ApiKey | None) -> ApiKey:
-    """The last line of a repeated key applies, but it cannot widen the geographies of earlier_key."""
+def _create_key(secret: bytes, options: dict[str, str]) -> ApiKey:
     key = describe_key(secret, is_flex=FLEX_OPTION in options)
-    if not options and earlier_key is None:
+    if not options:
         return key
-    limits = [set(options["geography"].split(","))] if "geography" in options else []
-    if earlier_key and earlier_key.geographies is not None:
-        limits.append(set(earlier_key.geographies))
     return replace(
         key,
         group_id=_compute_id(options["group"].encode(), b"spotmesh-group") if "group" in options else 0,
         name=options.get("name", ""),
-        geographies=tuple(sorted(set.intersection(*limits))) if limits else None,
+        geographies=tuple(sorted(set(options["geography"].split(",")))) if "geography" in options else None,
         requests_per_minute=int(options.get("requests_per_minute", 0)),
         tokens_per_minute=int(options.get("tokens_per_minute", 0)),
+    )
+
+
+def _merge_keys(earlier: ApiKey, later: ApiKey) -> ApiKey:
+    """Two lines of one key: every restriction applies, and the last name and group."""
+    limits = [set(key.geographies) for key in (earlier, later) if key.geographies is not None]
+    rates = {
+        option: min(filter(None, (getattr(earlier, option), getattr(later, option))), default=0)
+        for option in RATE_OPTIONS
+    }
+    return replace(
+        later,
+        is_flex=earlier.is_flex or later.is_flex,
+        group_id=later.group_id or earlier.group_id,
+        name=later.name or earlier.name,
+        geographies=tuple(sorted(set.intersection(*limits))) if limits else None,
+        **rates,
     )
 
 
@@ -89,7 +112,7 @@ class _Lines:
     revoked_secrets: set[bytes] = field(default_factory=set, repr=False)
     """The first words of invalid lines."""
     has_stray_option: bool = False
-    """A line begins with an option, which may be a wrapped part of the previous key's line."""
+    """A line has an option but no key, so it may be a wrapped part of the previous key's line."""
 
 
 def _parse_lines(content: bytes) -> _Lines:
@@ -98,20 +121,24 @@ def _parse_lines(content: bytes) -> _Lines:
         if not (words := split_line(line)):
             continue
         word, options = words[0], _parse_options(words[1:])
-        if options is not None and is_heading(word):
+        if not words[1:] and is_heading(word) and not _match_option_like(word):
             continue
-        if "=" in word and word.partition("=")[0] in _VALUE_MATCHERS:
+        is_key = len(word) >= MIN_SECRET_LENGTH and word.isascii() and not is_heading(word)
+        if any(map(_match_option_like, words[:1] if is_key else words)):
             result.has_stray_option = True
             result.revoked_secrets.add(secret)
             result.invalid_line_numbers.append(line_number)
-        elif options is not None and len(word) >= MIN_SECRET_LENGTH and word.isascii():
-            if (secret := word.encode()) in result.keys:
+        elif is_key and options is not None:
+            key = _create_key(secret := word.encode(), options)
+            if earlier_key := result.keys.get(secret):
                 result.repeated_secrets.add(secret)
-            result.keys[secret] = _create_key(secret, options, result.keys.get(secret))
+                key = _merge_keys(earlier_key, key)
+            result.keys[secret] = key
         else:
-            if (secret := word.encode()) in result.revoked_secrets:
-                result.repeated_secrets.add(secret)
-            result.revoked_secrets.add(secret)
+            secret = word.encode() if is_key else secret
+            if word.encode() in result.revoked_secrets:
+                result.repeated_secrets.add(word.encode())
+            result.revoked_secrets.add(word.encode())
             result.invalid_line_numbers.append(line_number)
     for secret in result.revoked_secrets & result.keys.keys():
         result.repeated_secrets.add(secret)
@@ -148,10 +175,12 @@ def _trim_common_lines(old: bytes, new: bytes) -> tuple[int, bytes, bytes]:
 
 
 class KeysFile:
-    """Has exactly the keys that the file granted at the last read, so that no error keeps a revoked one."""
+    """Has the keys that the file granted at the last read. Only a transient error keeps earlier ones."""
 
     def __init__(self, path: str) -> None:
         self.errors: list[str] = []
+        self.is_unreadable = False
+        """The file exists, and the keys that it grants are unknown."""
         self._path = path
         self._content = b""
         self._read_size = 0
@@ -170,11 +199,14 @@ class KeysFile:
         path = self._path
         try:
             content = Path(path).read_bytes().removeprefix(codecs.BOM_UTF8)
-            problem = "the file contains no key"
+            problem, self.is_unreadable = "the file contains no key", False
         except OSError as error:
-            content, problem = b"", str(error.strerror)
+            if error.errno not in (*_ABSENCE_ERRORS, *_LASTING_ERRORS):
+                self.errors = [f"{path}: {error.strerror}"]
+                return set()
+            content, problem, self.is_unreadable = b"", str(error.strerror), error.errno in _LASTING_ERRORS
         if b"\0" in content:
-            content, problem = b"", "the file is not UTF-8"
+            content, problem, self.is_unreadable = b"", "the file is not UTF-8", True
         size_change, self._read_size = abs(len(content) - self._read_size), len(content)
         if min(size_change, len(self._content) - len(content)) > _COMPARED_BLOCK_BYTES:
             return None

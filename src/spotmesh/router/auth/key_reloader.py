@@ -35,12 +35,13 @@ class KeyGrants:
         self.found_rate_limit = asyncio.Event()
         if any(key.has_rate_limit for key in self._keys.values()):
             self.found_rate_limit.set()
+        self._is_file_unreadable = False
         self.errors: list[str] = []
         self._set_errors(self._file.errors)
 
     def build_snapshot(self) -> Iterator[ApiKeys]:
         """Return what a new worker needs."""
-        return map(self._build_message, _split_into_batches(self._keys))
+        return map(self._build_message, _split_into_batches(self._keys) if self._keys else [[]])
 
     def list_residency_limits(self) -> list[str]:
         """Return each key's comma-separated geographies, without repeats."""
@@ -62,11 +63,14 @@ class KeyGrants:
         while True:
             await asyncio.sleep(RELOAD_INTERVAL_S)
             earlier_secrets, earlier_errors = changed_secrets, self._file.errors
+            was_unreadable = self._file.is_unreadable
             if (result := await asyncio.to_thread(self._file.reload)) is None:
                 continue
             changed_secrets = result
             if self._file.errors == earlier_errors != self.errors:
                 self._set_errors(earlier_errors)
+            if self._file.is_unreadable:
+                self._set_unreadable(send, is_unreadable=True)
             has_sent = False
             for batch in _split_into_batches(earlier_secrets - changed_secrets):
                 if secrets := [each for each in batch if self._keys.get(each) != self._file.keys.get(each)]:
@@ -76,6 +80,14 @@ class KeyGrants:
                 await asyncio.sleep(0)
             if has_sent:
                 logger.info("loaded %d API keys", len(self._keys))
+            if not (was_unreadable or self._file.is_unreadable):
+                self._set_unreadable(send, is_unreadable=False)
+
+    def _set_unreadable(self, send: Callable[[ApiKeys], None], *, is_unreadable: bool) -> None:
+        """Workers learn it before they lose their keys, and keep it until they have them again."""
+        if is_unreadable != self._is_file_unreadable:
+            self._is_file_unreadable = is_unreadable
+            send(self._build_message([]))
 
     def _copy_keys(self, secrets: list[bytes]) -> None:
         for secret in secrets:
@@ -95,7 +107,7 @@ class KeyGrants:
         with_options = {
             secret: key for secret in granted if (key := self._keys[secret]) != ApiKey(key.id, key.is_flex)
         }
-        return ApiKeys(granted, flex, frozenset(secrets) - granted, with_options)
+        return ApiKeys(granted, flex, frozenset(secrets) - granted, with_options, self._is_file_unreadable)
 
     def _set_errors(self, errors: list[str]) -> None:
         self.errors = errors

@@ -21,6 +21,8 @@ class ApiKeys(msgspec.Struct, tag=True):
     removed_keys: frozenset[bytes] = frozenset()
     keys_with_options: dict[bytes, ApiKey] = {}
     """Those with an option other than `flex`. A worker derives the ApiKey of the others."""
+    is_file_unreadable: bool = False
+    """A key that is not granted may still be valid."""
 
 
 class Isolation(msgspec.Struct, tag=True):
