@@ -21,7 +21,7 @@ from spotmesh.client.transport import AsyncResumingTransport
 from spotmesh.config.usage_records import UsageRecordsConfig
 from tests.support.data_plane import wait_until
 from tests.support.service import Release, Service
-from tests.support.usage import read_totals
+from tests.support.usage import read_lines, read_totals
 
 CLIENT_COUNT = 12
 RELEASE = Release("current")
@@ -141,7 +141,7 @@ async def test_totals_equal_the_clients_own(tmp_path):
     # A record precedes its completion marker, so each kill may fall between the two.
     assert len(completed) - len(usage_by_id) <= len(service.entries["router"])
     assert sum(losses.interrupted_count for losses in totals.losses.values()) > 0
-    assert (totals.list_open_workers(), totals.damaged_line_count) == ({}, 0)
+    assert (totals.list_open_workers(), totals.add_lines(read_lines(usage_config))) == ({}, 0)
     expected_counts = collections.Counter()
     for tenant, _, completion_tokens in completed.values():
         expected_counts["acme", tenant] += completion_tokens

@@ -48,6 +48,24 @@ class UsageRecord(msgspec.Struct, tag="request", gc=False):
     """The completion_tokens that were generated under this continuation_id, and sent to the client."""
 
 
+class DroppedTotals(msgspec.Struct, frozen=True, gc=False):
+    """The sum of the dropped records that have tokens and share the first fields."""
+
+    time: int
+    """The start of their hour."""
+    key_id: str
+    key_name: str
+    endpoint: str
+    outcome: UsageOutcome
+    is_flex: bool
+    may_repeat: bool
+    """Another exchange may have a record of the same response."""
+    requests: int = 0
+    prompt_tokens: int = 0
+    completion_tokens: int = 0
+    cached_tokens: int = 0
+
+
 class WorkerLosses(msgspec.Struct, tag="losses"):
     """The records that a worker has lost since its start. A later line replaces an earlier one."""
 
@@ -60,6 +78,7 @@ class WorkerLosses(msgspec.Struct, tag="losses"):
     """Records that did not fit into the buffer. The token counts are theirs."""
     dropped_prompt_tokens: int
     dropped_completion_tokens: int
+    dropped_totals: list[DroppedTotals] = []
 
 
 class _AnswerEntry(msgspec.Struct, array_like=True, gc=False):

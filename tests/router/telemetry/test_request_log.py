@@ -40,5 +40,5 @@ def test_flood_of_refusals_is_bounded_counted_and_hides_no_cut_stream(caplog):
         "elapsed_s": 2.5,
         "is_estimate": True,
     }
-    assert first_cut.items() >= (expected | {"key_id": "00001234"}).items()
+    assert first_cut.items() >= (expected | {"key_id": "0000000000001234"}).items()
     assert not any("secret" in line or "alice" in line for line in text)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import random
 import secrets
 import time
@@ -113,7 +114,8 @@ class Supervisor:
         self._instance_id = secrets.token_hex(8)
         self._traffic = TrafficWindow()
         self._request_log = RequestLog(name)
-        self._usage = UsageCollector(config.usage_records, name) if config.usage_records else None
+        service_id = f"{config.name} {os.path.abspath(config.security.api_keys_file)}"
+        self._usage = UsageCollector(config.usage_records, name, service_id) if config.usage_records else None
         self._certificate_expiry = CertificateExpiry(self._router.tls)
 
     async def run(self) -> None:

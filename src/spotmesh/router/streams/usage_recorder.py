@@ -1,5 +1,6 @@
 """Builds the usage record of each request, and appends it to the worker's buffer."""
 
+import contextlib
 import itertools
 import time
 from collections.abc import Callable
@@ -9,7 +10,13 @@ import msgspec
 
 from spotmesh.protocol.frames import Abandoned
 from spotmesh.protocol.openai import BYTES_PER_TOKEN, ApiError, CompletionRequest
-from spotmesh.protocol.usage import TokenUsage, UsageOutcome, UsageRecord, count_transcript_usage
+from spotmesh.protocol.usage import (
+    DroppedTotals,
+    TokenUsage,
+    UsageOutcome,
+    UsageRecord,
+    count_transcript_usage,
+)
 from spotmesh.router.http import routes
 from spotmesh.router.http.request_reader import HttpRequest
 from spotmesh.router.streams.cursor import Reconnect
@@ -51,7 +58,16 @@ class UsageRecorder:
     def __init__(self, buffer: ring.UsageBuffer) -> None:
         self._buffer = buffer
         self._counters = buffer.counters
-        self._request_numbers = itertools.count()
+        # An earlier writer of the buffer has used the numbers below its offset.
+        self._request_numbers = itertools.count(self._counters[ring.WRITE_OFFSET])
+
+    def restore_buffer(self) -> None:
+        """Give a removed buffer a file again, so that it still outlasts this router. Call periodically."""
+        if self._buffer.is_removed():
+            with contextlib.suppress(OSError):
+                removed_buffer, self._buffer = self._buffer, self._buffer.restore_file()
+                self._counters = self._buffer.counters
+                removed_buffer.close()
 
     def count_start(self) -> None:
         self._counters[ring.STARTED_COUNT] += 1
@@ -92,7 +108,9 @@ class UsageRecorder:
             stream.continuation_id,
             max(0, completion_tokens - client_count) if is_sent else 0,
         )
-        self._append_record(record, self._buffer.capacity)
+        is_last = outcome == "completed" or not stream.handle
+        may_repeat = bool(stream.reconnect_count) or not (is_last and request.choice_count)
+        self._append_record(record, self._buffer.capacity, may_repeat=may_repeat)
         self._counters[ring.ENDED_COUNT] += 1
 
     def prepare_cancellation(self, request: HttpRequest, reconnect: Reconnect) -> Callable[[Abandoned], None]:
@@ -110,7 +128,7 @@ class UsageRecorder:
                 prompt_tokens, record.completion_tokens, record.cached_tokens = reply.usage
                 record.prompt_tokens = prompt_tokens or estimated_count
                 record.is_prompt_estimate, record.sent_tokens = not prompt_tokens, reply.sent_token_count
-                self._append_record(record, self._buffer.capacity)
+                self._append_record(record, self._buffer.capacity, may_repeat=True)
 
         return record_output
 
@@ -144,9 +162,14 @@ class UsageRecorder:
             routes.get_traceparent(request.headers) or None,
         )
 
-    def _append_record(self, record: UsageRecord, max_size: int) -> None:
+    def _append_record(self, record: UsageRecord, max_size: int, *, may_repeat: bool = False) -> None:
         if not self._buffer.append_line(_encode_json(record) + b"\n", max_size):
             counters = self._counters
+            if record.prompt_tokens or record.completion_tokens:
+                hour = int(record.time) // 3600 * 3600
+                labels = record.key_id, record.key_name, record.endpoint, record.outcome, record.is_flex
+                usage = TokenUsage(record.prompt_tokens, record.completion_tokens, record.cached_tokens)
+                self._buffer.add_to_totals(DroppedTotals(hour, *labels, may_repeat), usage)
             counters[ring.DROPPED_PROMPT_TOKENS] += record.prompt_tokens
             counters[ring.DROPPED_COMPLETION_TOKENS] += record.completion_tokens
             counters[ring.DROPPED_COUNT] += 1

@@ -33,7 +33,7 @@ class RequestEvent(msgspec.Struct, array_like=True, gc=False):
 
 
 def format_key_id(api_key_id: int) -> str:
-    return f"{api_key_id:016x}"[-8:]
+    return f"{api_key_id:016x}"
 
 
 class RequestLog:

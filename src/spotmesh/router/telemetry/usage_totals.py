@@ -21,6 +21,10 @@ def _rank_record(record: UsageRecord) -> tuple[bool, int, int]:
     return is_completed, record.reconnect_count if is_completed else 0, token_count
 
 
+def _rank_losses(losses: WorkerLosses) -> tuple[int, bool]:
+    return losses.dropped_count + losses.interrupted_count, losses.has_ended
+
+
 class _Exchanges:
     """What the records of one response prove about its usage, whatever a client wrote into a transcript."""
 
@@ -64,25 +68,32 @@ class UsageTotals:
         self._exchanges: dict[str, _Exchanges] = {}
         """By ID, if it has several records."""
         self.losses: dict[str, WorkerLosses] = {}
-        self.damaged_line_count = 0
         self._last_times: dict[str, float] = {}
         """By worker."""
 
-    def add_lines(self, lines: Iterable[bytes]) -> None:
+    def add_lines(self, lines: Iterable[bytes]) -> int:
+        """Return the number of damaged lines. Raise ValueError if the lines are not those of a usage file."""
+        damaged_count, is_usage_file = 0, False
         for line in filter(bytes.strip, lines):
             try:
                 item = _decode_line(line)
             except (msgspec.DecodeError, UnicodeDecodeError):
-                self.damaged_line_count += 1
+                # A power loss can cut a file's only line.
+                is_usage_file |= line.startswith(b'{"type":"') and not line.rstrip().endswith(b"}")
+                damaged_count += 1
                 continue
+            is_usage_file = True
             self._last_times[item.worker] = max(item.time, self._last_times.get(item.worker, 0.0))
             if isinstance(item, UsageRecord):
                 self._add_record(item)
             else:
                 earlier = self.losses.get(item.worker, item)
-                self.losses[item.worker] = max(
-                    earlier, item, key=lambda each: (each.has_ended, each.dropped_count)
-                )
+                self.losses[item.worker] = max(earlier, item, key=_rank_losses)
+        if damaged_count and not is_usage_file:
+            raise ValueError(
+                "expected usage records, as JSON lines in UTF-8, or compressed with gzip, bzip2 or xz"
+            )
+        return damaged_count
 
     def _add_record(self, record: UsageRecord) -> None:
         if (earlier := self.records.setdefault(record.id, record)) != record:
@@ -108,4 +119,8 @@ class UsageTotals:
             if start_time <= record.time < end_time:
                 totals = groups[tuple(getattr(record, field) for field in fields)]
                 totals.update(self.get_usage(record)._asdict(), requests=1)
+        for dropped in (each for losses in self.losses.values() for each in losses.dropped_totals):
+            if start_time <= dropped.time < end_time and not dropped.may_repeat:
+                totals = groups[tuple(getattr(dropped, field, "") for field in fields)]
+                totals.update({name: getattr(dropped, name) for name in TOTAL_FIELDS})
         return groups
