@@ -66,6 +66,14 @@ def _find_free_port() -> int:
         return int(listener.getsockname()[1])
 
 
+def _may_omit_limit(request: Start, max_tokens: int) -> bool:
+    """A server also rejects a limit below min_tokens, which must not lift it."""
+    fields = decode_fields(request.body)
+    limit_fields = (LIMIT_FIELD,) if request.endpoint == "responses" else TOKEN_LIMIT_FIELDS
+    exceeds_limit = isinstance(minimum := fields.get("min_tokens"), int) and minimum > max_tokens
+    return not (exceeds_limit or any(map(fields.get, limit_fields)))
+
+
 class HttpEngine:
     client_type = ServerClient
 
@@ -272,15 +280,15 @@ class HttpEngine:
         # A default limit of the server would end such a response as `completed`.
         needs_limit = self.traits.hides_truncation and generation.request.endpoint == "responses"
         max_tokens = None if is_bounded and not needs_limit else self._max_tokens
-        try:
-            await self._run_exchange(generation, max_tokens)
-        except (RequestRejectedError, ContinuationRejectedError):
-            limit_fields = (
-                (LIMIT_FIELD,) if generation.request.endpoint == "responses" else TOKEN_LIMIT_FIELDS
-            )
-            if max_tokens is None or any(map(decode_fields(generation.request.body).get, limit_fields)):
-                raise
-            await self._run_exchange(generation, None)
+        # Only a rejection that repeats can be that of the limit.
+        for _ in range(1 if is_bounded else 2):
+            try:
+                await self._run_exchange(generation, max_tokens)
+                return
+            except (RequestRejectedError, ContinuationRejectedError):
+                if max_tokens is None or not _may_omit_limit(generation.request, max_tokens):
+                    raise
+        await self._run_exchange(generation, None)
 
     async def _run_exchange(self, generation: Generation, max_tokens: int | None) -> None:
         client, traits, withheld = self._client, self.traits, self._config.withhold
