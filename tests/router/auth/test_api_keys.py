@@ -146,7 +146,7 @@ def test_lines_of_one_key_combine_their_options(tmp_path):
 
 @pytest.mark.parametrize(
     ("error_number", "expected_status"),
-    [(errno.EMFILE, 200), (errno.EIO, 200), (errno.ESTALE, 200), (errno.ENOENT, 401)],
+    [(errno.EMFILE, 200), (errno.EIO, 200), (errno.ESTALE, 200), (errno.EACCES, 503), (errno.ENOENT, 401)],
 )
 async def test_valid_key_gets_401_only_if_the_file_is_gone(
     tmp_path, monkeypatch, error_number, expected_status

@@ -5,8 +5,10 @@ import asyncio
 import openai
 import pytest
 
+from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.sim.engine import SleepingEngine
 from tests.support.data_plane import (
+    API_KEY,
     MODEL,
     create_config,
     get_expected_text,
@@ -80,6 +82,15 @@ async def test_idle_conversation_finds_its_cache_after_a_reclaim(tmp_path):
         holder.kill()
         await wait_until(lambda: len(plane.worker.dispatcher.balancer.links) == 2)
         assert await send_turn(plane, messages, "Second question") > 0.95
+
+
+async def test_removed_key_leaves_no_prompt_for_warming(tmp_path):
+    async with start_caching_plane(tmp_path, 2) as plane:
+        await send_turn(plane, [{"role": "system", "content": SYSTEM_PROMPT}], "First question")
+        retained = plane.worker.dispatcher.balancer._cache_warmer._retained
+        assert retained
+        plane.supervisor.send(ApiKeys(frozenset(), removed_keys=frozenset([API_KEY.encode()])))
+        await wait_until(lambda: not retained)
 
 
 async def test_long_answer_leaves_before_the_end_of_a_notice_and_stays_whole(tmp_path):

@@ -212,6 +212,10 @@ class Balancer:
         if stream.request.affinity_key and not stream.request.is_flex:
             self._cache_warmer.handle_start(stream, link)
 
+    def discard_prompts(self, api_key_id: int) -> None:
+        """Warm no further replica with the prompts of a key that was removed."""
+        self._cache_warmer.removed_key_ids.add(api_key_id)
+
     def list_early_handovers(self, interval_s: float) -> Iterator[Stream]:
         """Warm successors, and yield the streams that should leave a replica under notice now.
 

@@ -38,6 +38,8 @@ class CacheWarmer:
         self._retained: OrderedDict[int, tuple[CompletionRequest, str, float]] = OrderedDict()
         """By key, oldest first: the request, the slot ID of its replica, and its time."""
         self._retained_bytes = 0
+        self.removed_key_ids: set[int] = set()
+        """The API keys whose retained requests the next tick discards."""
         self._idle_keys: dict[str, list[int]] = {}
         """For each replica under notice, the retained keys that are still to be warmed, newest last."""
 
@@ -56,6 +58,10 @@ class CacheWarmer:
         """Call on every tick. They may never return, so each waits for an idle successor."""
         while self._retained and next(iter(self._retained.values()))[2] < now - MAX_RETAINED_S:
             self._discard_request(next(iter(self._retained)))
+        if removed_ids := self.removed_key_ids:
+            for key in [key for key, each in self._retained.items() if each[0].api_key_id in removed_ids]:
+                self._discard_request(key)
+            removed_ids.clear()
         self._idle_keys = self._list_idle_keys([link.entry.slot_id for link in noticed_links])
         for slot_id, keys in self._idle_keys.items():
             while keys:

@@ -28,6 +28,8 @@ from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S, CursorCodec
 from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.router.telemetry.summary import DRAINING_REASON
 
+_UNREADABLE_KEYS_REASON = "this router cannot read its API keys file"
+
 
 class _RemovedKey(NamedTuple):
     """Until expires_at, its open streams can present their cursors and receipts."""
@@ -49,6 +51,7 @@ class Api:
         self._keys: dict[bytes, bool] = {}
         """Whether each secret is a flex key. There may be millions, so its ID is computed when it is used."""
         self._keys_with_options: dict[bytes, ApiKey] = {}
+        self._is_keys_file_unreadable = False
         self._removed_keys: OrderedDict[bytes, _RemovedKey] = OrderedDict()
         """In order of expiry."""
         self._id_headers = [
@@ -70,6 +73,7 @@ class Api:
         relocate_streams(self._dispatcher)
 
     def set_keys(self, message: ApiKeys) -> None:
+        self._is_keys_file_unreadable = message.is_file_unreadable
         self._keys.update({secret: secret in message.flex_keys for secret in message.keys})
         removed_keys, now = self._removed_keys, time.monotonic()
         while removed_keys and next(iter(removed_keys.values())).expires_at <= now:
@@ -79,6 +83,7 @@ class Api:
                 options = self._keys_with_options.get(secret)
                 removed_keys[secret] = _RemovedKey(now + CURSOR_LIFETIME_S, is_flex, options)
                 removed_keys.move_to_end(secret)
+                self._dispatcher.balancer.discard_prompts(describe_key(secret).id)
         for secret in message.keys | message.removed_keys:
             self._keys_with_options.pop(secret, None)
         self._keys_with_options.update(message.keys_with_options)
@@ -90,7 +95,11 @@ class Api:
         if self.is_draining:
             return DRAINING_REASON
         if not self._keys:
-            return "the API keys file grants no key"
+            return (
+                _UNREADABLE_KEYS_REASON
+                if self._is_keys_file_unreadable
+                else "the API keys file grants no key"
+            )
         return None if self._dispatcher.balancer.links else NO_REPLICA_REASON
 
     def add_connection(self, connection: HttpConnection) -> None:
@@ -133,7 +142,7 @@ class Api:
         elif self._apply_removed_key(request):
             self._keyless_connections.pop(connection, None)
         elif method != b"OPTIONS" and path not in routes.PROBE_PATHS:
-            raise _create_key_error()
+            raise self._create_key_error()
         elif headers.get(b"content-length", b"0") != b"0" or b"transfer-encoding" in headers:
             raise ApiError(400, "invalid_http", "A request without an API key may not have a body.")
         if not (endpoint and method == b"POST") and method not in (
@@ -158,7 +167,7 @@ class Api:
         elif self._apply_removed_key(request):
             error = error or self._find_residency_error(request)
         elif request.secret and request.path not in routes.PROBE_PATHS:
-            error = _create_key_error()
+            error = self._create_key_error()
         elif connection.unsent and connection in self._keyless_connections:
             # Its responses would otherwise fill the memory that is meant for slow readers with a key.
             connection.close_after_response()
@@ -195,6 +204,12 @@ class Api:
                 return True
         return False
 
+    def _create_key_error(self) -> ApiError:
+        if self._is_keys_file_unreadable:
+            return ApiError(503, "not_ready", f"Not ready: {_UNREADABLE_KEYS_REASON}.")
+        message = "Send a valid API key as 'Authorization: Bearer KEY' or 'x-api-key: KEY'."
+        return ApiError(401, "invalid_api_key", message)
+
     def _find_residency_error(self, request: HttpRequest) -> ApiError | None:
         return self._residency.find_router_error(request.api_key.id) if request.method == b"POST" else None
 
@@ -220,8 +235,3 @@ class Api:
             message = f"This service has only the model {self._model!r}."
             raise ApiError(404, "model_not_found", message, "model")
         return msgspec.json.encode(models[name])
-
-
-def _create_key_error() -> ApiError:
-    message = "Send a valid API key as 'Authorization: Bearer KEY' or 'x-api-key: KEY'."
-    return ApiError(401, "invalid_api_key", message)

@@ -237,6 +237,8 @@ class Worker:
             if tick_count % TICKS_PER_REPORT == 0:
                 self._subset.update_links()
                 self._send_report()
+                if recorder := self.dispatcher.usage_recorder:
+                    recorder.restore_buffer()
             if tick_count % TICKS_PER_SWEEP == 0:
                 for connection in [each for each in self._api.connections if each.deadline < now]:
                     try:
