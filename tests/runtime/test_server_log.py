@@ -40,7 +40,7 @@ async def test_proxy_logs_no_part_of_a_malformed_request():
 
 @pytest.mark.parametrize(
     "path",
-    [path for path in Path(spotmesh.__file__).parent.rglob("*.py") if "Runner(" in path.read_text()],
+    [path for path in sorted(Path(spotmesh.__file__).parent.rglob("*.py")) if "Runner(" in path.read_text()],
     ids=lambda path: path.name,
 )
 def test_no_server_bypasses_the_filtered_logger(path):

@@ -48,7 +48,7 @@ def _list_files(path: Path, visited_directories: set[Path]) -> list[Path]:
 
 
 def _add_file(totals: "UsageTotals", path: Path) -> int:
-    """Return the number of damaged lines."""
+    """Return the number of damaged lines. Raise ValueError if it is not a usage file."""
     try:
         with path.open("rb") as file:
             start = file.peek()
@@ -57,8 +57,6 @@ def _add_file(totals: "UsageTotals", path: Path) -> int:
             return totals.add_lines(lines)
     except (OSError, EOFError, zlib.error, lzma.LZMAError) as error:
         raise ConfigError(f"{path}: {getattr(error, 'strerror', None) or error}") from None
-    except ValueError as error:
-        raise ConfigError(f"{path}: {error}") from None
 
 
 def _format_cell(value: object) -> object:
@@ -111,11 +109,18 @@ def sum_usage(
         raise ConfigError(f"--by takes some of {', '.join(GROUP_FIELDS)}, not {by!r}")
     totals, warnings = UsageTotals(), []
     for path in paths:
-        if not (files := _list_files(path, set())):
-            raise ConfigError(f"{path}: the directory has no file")
-        for file in files:
-            if damaged_count := _add_file(totals, file):
-                warnings.append(f"{damaged_count} lines are damaged in {file}")
+        files = _list_files(path, set())
+        for file in files.copy():
+            try:
+                if damaged_count := _add_file(totals, file):
+                    warnings.append(f"{damaged_count} lines are damaged in {file}")
+            except ValueError as error:
+                if file == path or ".jsonl" in file.name:
+                    raise ConfigError(f"{file}: {error}") from None
+                warnings.append(f"skipped {file}: {error}")
+                files.remove(file)
+        if not files:
+            raise ConfigError(f"{path}: the directory has no usage file")
     start_time = since.replace(tzinfo=UTC).timestamp() if since else -math.inf
     end_time = until.replace(tzinfo=UTC).timestamp() if until else math.inf
     writer = csv.writer(codecs.getwriter("utf-8")(sys.stdout.buffer), lineterminator="\n")

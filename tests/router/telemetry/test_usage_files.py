@@ -310,12 +310,21 @@ def test_every_file_counts_whatever_its_name_or_compression(tmp_path):
         *(compress(b"\n" * 99)[:-9] for compress in (gzip.compress, bz2.compress, lzma.compress)),
         None,
     ],
+    ids=["zstd", "carriage returns", "UTF-16", "cut gzip", "cut bzip2", "cut xz", "broken link"],
 )
 def test_file_that_is_not_read_is_named(tmp_path, content):
     (tmp_path / "a.jsonl").write_bytes(encode_lines(create_record("a")))
-    (tmp_path / "b").write_bytes(content) if content else (tmp_path / "b").symlink_to("missing")
-    with pytest.raises(ConfigError, match=f"{tmp_path}/b: "):
+    path = tmp_path / "b.jsonl.1"
+    path.write_bytes(content) if content else path.symlink_to("missing")
+    with pytest.raises(ConfigError, match=f"{path}: "):
         run_usage_command(tmp_path)
+
+
+def test_unrelated_file_is_skipped_with_a_warning(tmp_path):
+    (tmp_path / "a.jsonl").write_bytes(encode_lines(create_record("a")))
+    (tmp_path / "README").write_text("The records of March")
+    result = run_usage_command(tmp_path)
+    assert "acme" in result.stdout and f"warning: skipped {tmp_path}/README" in result.stderr
 
 
 def test_tenant_stays_in_its_cell_in_any_locale(tmp_path):
@@ -342,7 +351,7 @@ def test_key_id_has_all_bits_of_the_id():
         ("missing", [], "No such file"),
         ("text", [], "expected usage records"),
         ("empty", [], "has no"),
-        ("", [], "text: expected usage records"),
+        ("", [], "has no usage file"),
         ("text", ["--by", "prompt"], "--by takes"),
     ],
 )
