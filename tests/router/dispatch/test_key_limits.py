@@ -12,7 +12,14 @@ from spotmesh.router.telemetry.usage_collector import UsageCollector
 from spotmesh.sim.tokens import TOKEN_BYTES
 from tests.client.test_transport import REQUEST, create_async_sdk, wait_for_tokens
 from tests.router.dispatch.test_token_counts import MESSAGES, start_service
-from tests.support.data_plane import MODEL, OTHER_API_KEY, read_text, start_data_plane, wait_until
+from tests.support.data_plane import (
+    MODEL,
+    OTHER_API_KEY,
+    format_request,
+    read_text,
+    start_data_plane,
+    wait_until,
+)
 from tests.support.residency import set_key_options
 from tests.support.router_pair import ManualClient, start_router_pair
 from tests.support.usage import read_lines
@@ -124,3 +131,6 @@ async def test_token_counts_use_the_request_limit(tmp_path):
         await count_tokens(model=MODEL, messages=MESSAGES)
         with pytest.raises(anthropic.RateLimitError):
             await count_tokens(model=MODEL, messages=MESSAGES)
+        set_key_options(plane.worker, tmp_path, "requests_per_minute=9")
+        request = format_request({"messages": MESSAGES}, path="/v1/messages/count_tokens")
+        assert b"x-ratelimit-remaining-requests: 7" in await plane.exchange(request)

@@ -19,7 +19,7 @@ from tests.support.residency import set_key_options
 from tests.support.router_pair import ManualClient, start_router_pair
 from tests.support.scripted_engine import NO_STALL_OPTIONS
 from tests.support.stepped_server import MARKER, TURN_TOKEN_COUNT, find_tokens, serve_stepped_model
-from tests.support.usage import read_totals
+from tests.support.usage import read_lines, read_totals
 
 ANSWER_LENGTH, RESERVED_OUTPUT_COUNT, LIMIT = 60, 10, 1_000_000
 PROMPT = f"{MARKER} a b c"
@@ -285,6 +285,23 @@ async def test_repeated_continuations_are_billed_and_charged(start_service):
         assert (
             0 <= PROMPT_COUNT + 1 + received_count - service.count_charged_tokens() <= RESERVED_OUTPUT_COUNT
         )
+
+
+async def test_chain_of_continuations_ends_at_the_keys_limit(start_service, tmp_path):
+    async with start_service() as service:
+        client, router = service.create_client("chat"), service.routers[0]
+        set_key_options(router.worker, tmp_path, "tokens_per_minute=20")
+        for _ in range(2):
+            exchange = client.start_exchange(router)
+            await service.read_until(client, 50)
+            await service.close_exchange(exchange)
+            service.lose_answers()
+            client.response._transcript[:], client.events = b'[1," t0"]\t', b" t0"
+        await service.server.release_tokens(ANSWER_LENGTH + 1)
+        await client.run_exchange(router)
+        assert client.get_error() == (429, "rate_limit_exceeded")
+        service.read_bill()
+        assert b'"limited"' in read_lines(service.pair.plane.config.usage_records)[-1]
 
 
 async def test_cancellation_records_the_output_that_a_killed_router_had_sent(start_service):

@@ -83,15 +83,13 @@ class RateLimiter:
                 if is_urgent(usage):
                     self.schedule_report(URGENT_SYNC_INTERVAL_S)
                 return None
-        name = "tokens" if is_token_bound else "requests"
-        message = f"This API key has reached its limit of {limits[is_token_bound]} {name} per minute."
-        error = ApiError(429, RATE_LIMIT_CODE, message)
-        # The retry may go to a worker that learned of the usage later.
-        error.retry_delay_s = SYNC_DELAY_S + max(
-            (1 - min(request_count, 1)) / allowance.requests.tokens_per_s,
-            -min(token_count, 0) / allowance.tokens.tokens_per_s,
-        )
-        return error
+        return _create_refusal(allowance, request_count, token_count, is_token_bound=is_token_bound)
+
+    def find_debt_error(self, key: ApiKey, now: float) -> ApiError | None:
+        """Return the refusal if the key has no token left. Count nothing."""
+        allowance, _ = self._get_state(key, now)
+        token_count = allowance.tokens.get_token_count(now)
+        return None if token_count > 0 else _create_refusal(allowance, 1, token_count, is_token_bound=True)
 
     def reserve_tokens(self, key: ApiKey, prompt_token_count: int, max_output_count: float) -> float:
         """Charge the prompt and an answer of the key's usual length, and return that charge.
@@ -140,6 +138,20 @@ class RateLimiter:
         if key_id in self._levels:
             _apply_level(allowance, self._levels.pop(key_id), usage, now)
         return allowance, usage
+
+
+def _create_refusal(
+    allowance: Allowance, request_count: float, token_count: float, *, is_token_bound: bool
+) -> ApiError:
+    name = "tokens" if is_token_bound else "requests"
+    message = f"This API key has reached its limit of {allowance.limits[is_token_bound]} {name} per minute."
+    error = ApiError(429, RATE_LIMIT_CODE, message)
+    # The retry may go to a worker that learned of the usage later.
+    error.retry_delay_s = SYNC_DELAY_S + max(
+        (1 - min(request_count, 1)) / allowance.requests.tokens_per_s,
+        -min(token_count, 0) / allowance.tokens.tokens_per_s,
+    )
+    return error
 
 
 def _apply_level(allowance: _WorkerAllowance, level: KeyLevel, unsent: KeyUsage, now: float) -> None:

@@ -136,7 +136,9 @@ class CompletionApi:
             connection.handle_internal_error()
 
     def _count_tokens(self, connection: HttpConnection, request: HttpRequest) -> None:
-        if request.api_key.has_rate_limit and (error := self._dispatcher.key_limits.admit_request(request)):
+        if request.api_key.has_rate_limit and (
+            error := self._dispatcher.key_limits.admit_token_count(request)
+        ):
             self._send_count(connection, request, None, error)
             return
         if self._admission.is_overloaded():

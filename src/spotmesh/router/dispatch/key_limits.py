@@ -8,6 +8,7 @@ from spotmesh.protocol.openai import BYTES_PER_TOKEN, ApiError, ApiKey, Completi
 from spotmesh.router.auth.rate_limiter import RateLimiter
 from spotmesh.router.http.request_reader import HttpRequest
 from spotmesh.router.streams.accounting import AccountedStream
+from spotmesh.router.streams.resumable import ResumableStream
 from spotmesh.router.streams.usage_recorder import count_stream_usage
 
 
@@ -30,6 +31,11 @@ class KeyLimits:
             request.response_headers += self._limiter.format_headers(request.api_key)
         return error
 
+    def admit_token_count(self, request: HttpRequest) -> ApiError | None:
+        error = self._limiter.admit_request(request.api_key, time.monotonic())
+        request.response_headers += self._limiter.format_headers(request.api_key)
+        return error
+
     def reserve_tokens(self, request: HttpRequest, completion: CompletionRequest | None) -> float:
         """Return the charge. Without completion, the body's size stands for the prompt."""
         key, token_count = request.api_key, 0.0
@@ -45,9 +51,12 @@ class KeyLimits:
         if key.tokens_per_minute:
             stream.charged_token_count, stream.on_end = reserved_count, partial(self._settle_stream, key)
 
-    def track_reconnect(self, stream: AccountedStream, key: ApiKey) -> None:
+    def track_reconnect(self, stream: ResumableStream, key: ApiKey) -> None:
         if key.tokens_per_minute:
             stream.on_end = partial(self._settle_reconnect, key)
+            if stream.reconnect and stream.reconnect.cursor.continuation_id and not stream.continuation_error:
+                # Each continuation yields a new cursor, so a chain of them could generate without end.
+                stream.continuation_error = self._limiter.find_debt_error(key, time.monotonic())
         if key.has_rate_limit:
             stream.apply_key_limits = partial(self._admit_continuation, key)
 

@@ -146,6 +146,8 @@ class AccountedStream(Assignment):
         if self._usage_recorder is not None:
             error = self._error
             usage_outcome = "refused" if error in _REFUSALS else _USAGE_OUTCOMES.get(outcome, "moved")
+            if error and error.code == RATE_LIMIT_CODE:
+                usage_outcome = "limited"
             self._usage_recorder.record_stream(self, usage_outcome, error.code if error else None)
         if self.on_end is not None:
             self.on_end(self)
