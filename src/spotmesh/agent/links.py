@@ -30,7 +30,7 @@ class WorkerLink(Link[RouterMessage]):
         self._replica = replica
 
     def handle_open(self) -> None:
-        self._session = WorkerSession(self._replica, self.send)
+        self._session = WorkerSession(self._replica, self.send, self._cluster_token)
 
     def handle_message(self, message: RouterMessage) -> None:
         try:

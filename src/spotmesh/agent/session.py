@@ -37,10 +37,13 @@ def _parse_prompt(request: Start) -> bytes:
 class WorkerSession:
     """Implements GenerationOwner."""
 
-    def __init__(self, replica: Replica, send: Callable[[AgentFrame], None]) -> None:
+    def __init__(
+        self, replica: Replica, send: Callable[[AgentFrame], None], cluster_token: bytes = b""
+    ) -> None:
         self.outbox = Outbox(send, self._take_status, self.fail_stream)
         self.generations: dict[int, ForwardedGeneration] = {}
         self._replica = replica
+        self._cluster_token = cluster_token
         self._account = replica.capacity.open_account()
         self._warm_outbox = Outbox(lambda frame: None, self._build_status)
         self._warm_stream_ids = itertools.count(-1, -1)
@@ -169,7 +172,7 @@ class WorkerSession:
             return False
         self.generations[request.stream_id] = generation
         if request.handle:
-            replica.answers.add_answer(generation, outbox)
+            replica.answers.add_answer(generation, outbox, self._cluster_token)
         replica.start_queued_streams()
         if capacity.has_stream(generation) and not capacity.is_started(generation):
             # It can be cut, but is not measured until the engine has it.

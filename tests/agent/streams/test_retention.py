@@ -66,7 +66,7 @@ def plane(tmp_path):
         ("text", True, RECONNECT_GRACE_S),
         ("reply", True, RECONNECT_GRACE_S),
         ("sealed", True, RETENTION_S),
-        ("private", True, RETENTION_S),
+        ("private", True, RECONNECT_GRACE_S),
     ],
 )
 def test_answer_without_a_client_generates_only_for_its_grace_period(

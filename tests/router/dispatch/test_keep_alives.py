@@ -21,7 +21,7 @@ def test_withheld_stream_gets_a_comment_every_5_s_across_resumes(tmp_path, monke
     with simulate_data_plane(tmp_path, 2) as plane:
         stream = plane.send_request(plane.add_worker(), max_tokens=1000).stream
         write_times = [plane.loop.time()]
-        stream._connection.write = lambda data: write_times.append(plane.loop.time())
+        stream._connection.write = lambda data: data and write_times.append(plane.loop.time())
         for _ in range(12):
             plane.loop.run_for(resume_interval_s)
             next(each for each in plane.replicas if each.stream_count).cut_streams("handover")

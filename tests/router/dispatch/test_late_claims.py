@@ -2,14 +2,15 @@
 
 import asyncio
 import itertools
+import socket
 
 import httpx2
 import pytest
 
 from spotmesh.protocol.ledger import Verdict
-from spotmesh.router.streams.stream import State
+from spotmesh.router.streams.stream import State, Stream
 from tests.router.dispatch.test_reconnection import FIELDS
-from tests.support.data_plane import wait_until
+from tests.support.data_plane import format_request, wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
 from tests.support.scripted_engine import NO_STALL_OPTIONS, ScriptedEngine
 
@@ -94,11 +95,40 @@ async def test_stream_completes_although_an_abandoned_attempt_holds_the_claim(tm
 @pytest.mark.parametrize("verdict", [Verdict.GRANTED, Verdict.IN_PROGRESS])
 async def test_finished_stream_that_waits_for_a_forwarded_claim_completes_at_its_verdict(tmp_path, verdict):
     async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], **NO_STALL_OPTIONS) as pair:
+        pair.first.dispatcher.ledger.is_forwarded = lambda _: True
+        # Its output goes with the overdue head.
         stream = await BegunStream().start(pair.first, engine, ManualClient(FIELDS))
         (router_stream,) = pair.first.dispatcher.streams
-        pair.first.dispatcher.ledger.is_forwarded = lambda _: True
         stream.generation.finish()
         await wait_until(lambda: router_stream.state is State.COMMITTING)
         stream.on_claim_verdict(verdict)
         await wait_until(stream.exchange.done)
         assert stream.client.response.is_complete
+
+
+async def test_duplicate_gets_its_status_if_the_verdict_is_unread_at_the_timeout(tmp_path, monkeypatch):
+    """As after a stall, the worker reads the first token while the verdict waits in another socket."""
+
+    def write_output(stream, *arguments):
+        sender.send(b"verdict")
+        return original_method(stream, *arguments)
+
+    def read_verdict():
+        loop.remove_reader(receiver)
+        callbacks[0](Verdict.IN_PROGRESS)
+
+    loop, callbacks, (sender, receiver) = asyncio.get_running_loop(), [], socket.socketpair()
+    original_method = Stream.write_output
+    monkeypatch.setattr(Stream, "write_output", write_output)
+    engine = ScriptedEngine(lambda generation: generation.add_text("one "))
+    with sender, receiver:
+        async with start_router_pair(tmp_path, engines=[engine], **NO_STALL_OPTIONS) as pair:
+            pair.first.dispatcher.ledger.claim = lambda _, on_verdict: callbacks.append(on_verdict) or 1
+            pair.first.dispatcher._send_overdue_heads = lambda _: None
+            loop.add_reader(receiver, read_verdict)
+            request = format_request(FIELDS, headers="Idempotency-Key: id\r\n")
+            reader, writer = await pair.plane.connect()
+            writer.write(request)
+            status_line = await asyncio.wait_for(reader.readline(), 30)
+            writer.close()
+    assert status_line.startswith(b"HTTP/1.1 409")

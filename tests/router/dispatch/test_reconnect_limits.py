@@ -5,7 +5,9 @@ import copy
 
 import pytest
 
+from spotmesh.agent.answer.transcript import decode_transcript
 from spotmesh.router.telemetry.messages import ApiKeys
+from spotmesh.sim.engine import TRAITS
 from tests.router.dispatch.test_reconnection import FIELDS, begin_answer, kill_router
 from tests.support.data_plane import API_KEY, format_request, wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
@@ -152,3 +154,37 @@ async def test_receipt_on_a_connection_that_is_behind_does_not_meet_its_own_clai
         )
         await client.run_single_exchange(pair.second)
         assert client.response.is_complete
+
+
+@pytest.mark.parametrize("change", [None, "repeat", "forge"])
+async def test_answer_with_hidden_reasoning_survives_its_router_and_its_replica(
+    tmp_path, monkeypatch, change
+):
+    monkeypatch.setattr("tests.support.scripted_engine.EngineTraits", lambda **_: TRAITS)
+    fields = {"messages": [{"role": "user", "content": "a"}], "stream": True, "include_reasoning": False}
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], **NO_STALL_OPTIONS) as pair:
+        client = ManualClient(fields, path="/v1/chat/completions")
+        for index, router in enumerate((pair.first, pair.second)):
+            exchange = client.start_exchange(router)
+            await wait_until(
+                lambda index=index, exchange=exchange: engine.requests[index:] or exchange.done()
+            )
+            if exchange.done():
+                break
+            if index == 0:
+                engine.generations[-1].answer.add_text("reasoning_content", "secret", 1)
+            engine.generations[-1].add_text(text := f"text{index}")
+            await wait_until(lambda text=text: text.encode() in client.events)
+            if index == 0:
+                await stop_answer(pair, exchange)
+                transcript = client.response._transcript
+                if change:
+                    transcript += transcript[:] if change == "repeat" else b'"~%b"\t' % (b"A" * 64)
+        if change:
+            assert (client.get_error(), len(engine.requests)) == ((410, "stream_lost"), 1)
+            return
+        prefix = decode_transcript(engine.requests[-1].transcript)
+        engine.generations[-1].finish()
+        await exchange
+        assert prefix.texts == {"reasoning_content": "secret", "content": "text0"}
+        assert client.response.is_complete and b"secret" not in client.raw_body

@@ -12,6 +12,7 @@ def give_notice(plane, replica, remaining_s):
 
     replica.handover_at = plane.loop.time() + remaining_s
     plane.loop.call_later(remaining_s, hand_over_streams)
+    plane.loop.run_for(0.3)
 
 
 def break_replica(plane, replica, fault):
@@ -115,3 +116,26 @@ def test_second_admission_keeps_the_affinity_key(tmp_path):
         assert stream.request.affinity_key == affinity_key
         plane.loop.run_for(5)
     assert not worker.balancer.keys._stream_counts
+
+
+@pytest.mark.parametrize(("prompt_token_count", "is_idle"), [(10, True), (2000, False)])
+def test_resumes_exceed_the_budget_only_into_idle_prefill_time(tmp_path, prompt_token_count, is_idle):
+    options = {"tokens_per_s": 10, "rated_streams": 1000, "prefill_tokens_per_s": 20_000}
+    with simulate_data_plane(tmp_path, 1, **options) as plane:
+        worker = plane.add_worker()
+        attempts = plane.send_requests(
+            400,
+            0.001 if is_idle else 0.11,
+            lambda: plane.send_request(worker, prompt_token_count, max_tokens=100 + 400 * (not is_idle)),
+        )
+        plane.add_replicas(1)
+        plane.reconnect_replica(worker, plane.replicas[1])
+        plane.loop.run_for(0.5)
+        # An earlier wave has used it up.
+        worker.resumer._budget = 0
+        plane.kill_replica(plane.replicas[0])
+        plane.loop.run_for(1.5)
+        started_count = plane.replicas[1].start_counts["resumed"]
+        plane.loop.run_for(15 * is_idle)
+    assert started_count == 400 if is_idle else started_count <= 1.5 * (20 + 10) + 1
+    assert count_outcomes(attempts) == {"complete": 400} or not is_idle

@@ -12,10 +12,7 @@ def get_serving_replica(plane):
     return next(each for each in plane.replicas if each.identity.slot_id == stream.slot_id)
 
 
-@pytest.mark.parametrize(
-    "stall_count",
-    [2, pytest.param(3, marks=pytest.mark.xfail(reason="known-31", raises=AssertionError, strict=True))],
-)
+@pytest.mark.parametrize("stall_count", [2, 3, 5])
 def test_stream_survives_one_death_after_stalls_from_which_the_replicas_recovered(tmp_path, stall_count):
     with simulate_data_plane(tmp_path, 6, tokens_per_s=20) as plane:
         attempt = plane.send_request(plane.add_worker(), max_tokens=400)
@@ -30,6 +27,21 @@ def test_stream_survives_one_death_after_stalls_from_which_the_replicas_recovere
         plane.kill_replica(get_serving_replica(plane))
         plane.loop.run_for(30)
     assert attempt.outcome == "complete"
+
+
+@pytest.mark.parametrize(("do_replicas_recover", "expected_count"), [(True, 7), (False, 4)])
+def test_request_that_stalls_every_replica_reaches_only_a_few(tmp_path, do_replicas_recover, expected_count):
+    with simulate_data_plane(tmp_path, 12, tokens_per_s=20) as plane:
+        attempt, stalled_replicas = plane.send_request(plane.add_worker(), max_tokens=2000), []
+        plane.loop.run_for(1)
+        while attempt.outcome == "open":
+            stalled_replicas.append(replica := get_serving_replica(plane))
+            set_speed(replica, 0.0)
+            while attempt.outcome == "open" and get_serving_replica(plane) is replica:
+                plane.loop.run_for(0.1)
+            set_speed(replica, float(do_replicas_recover))
+            plane.loop.run_for(1)
+    assert (attempt.outcome, len(stalled_replicas)) == ("replica_failed", expected_count)
 
 
 def test_stream_survives_three_deaths_after_its_two_moves_off_slow_replicas(tmp_path):

@@ -4,7 +4,6 @@ import re
 
 import msgspec
 
-from spotmesh.agent.answer.transcript import SEAL_ENTRY
 from spotmesh.agent.engine import OutputSource
 from spotmesh.protocol.envelope import BLOCK_END, CHECKPOINT_PREFIX, ENTRY_SEPARATOR
 from spotmesh.protocol.frames import (
@@ -16,6 +15,7 @@ from spotmesh.protocol.frames import (
     StreamMessage,
     format_chunk,
 )
+from spotmesh.protocol.hidden_entries import EntryCipher
 
 _RECORD_FORMAT = b"%b" + CHECKPOINT_PREFIX + b"%b" + BLOCK_END
 _find_entries = re.compile(rb"^%b(.*)" % re.escape(CHECKPOINT_PREFIX), re.MULTILINE).findall
@@ -123,21 +123,32 @@ class Recorder:
 
 
 class _PrivateRecorder(Recorder):
-    """For a transcript with text that the client must not see yet, or at all. Its own copy is sealed."""
+    """For a transcript with text that the client must not see yet, or at all. Its own copy is encrypted."""
 
-    __slots__ = ()
+    __slots__ = ("_cipher", "_is_streaming", "_recorded_size")
 
-    @property
-    def is_continuable(self) -> bool:
-        return False
+    def __init__(self, request: Start, cluster_token: bytes) -> None:
+        super().__init__(request)
+        self._cipher = EntryCipher(cluster_token, request.completion_id)
+        self._is_streaming = request.is_streaming
+        self._recorded_size = len(request.transcript)
+        """The part of the transcript that earlier records have."""
 
     def take_output(self) -> tuple[bytes, bytes]:
         events, entries = self.source.take_output()
         self._transcript += entries
         if events:
-            events = _RECORD_FORMAT % (events, SEAL_ENTRY.replace(b"\n", ENTRY_SEPARATOR))
+            hidden_entry = self._cipher.encrypt_entries(bytes(self._transcript[self._recorded_size :]))
+            self._recorded_size = len(self._transcript)
+            events = _RECORD_FORMAT % (events, hidden_entry.replace(b"\n", ENTRY_SEPARATOR))
             self._recent.append(events)
         return events, entries
+
+    def clear(self) -> None:
+        """The entries that no record has yet remain, since the client needs them for its continuation."""
+        unrecorded_entries = self._transcript[self._recorded_size :] if self._is_streaming else bytearray()
+        super().clear()
+        self._transcript, self._recorded_size = unrecorded_entries, 0
 
     def _build_transcript(self, records: bytes) -> bytes:
         return bytes(self._transcript)
@@ -147,9 +158,11 @@ class _ReasoningOption(msgspec.Struct):
     include_reasoning: object = None
 
 
-def create_recorder(request: Start) -> Recorder:
+def create_recorder(request: Start, cluster_token: bytes) -> Recorder:
     hides_reasoning = (
         b"include_reasoning" in request.body
         and msgspec.json.decode(request.body, type=_ReasoningOption).include_reasoning is False
     )
-    return (Recorder if request.is_streaming and not hides_reasoning else _PrivateRecorder)(request)
+    if request.is_streaming and not hides_reasoning:
+        return Recorder(request)
+    return _PrivateRecorder(request, cluster_token)

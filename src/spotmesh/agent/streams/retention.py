@@ -104,10 +104,10 @@ class AnswerStore:
     def delays_drain(self) -> bool:
         return len(self) > 0 and self._get_time() < self.finished_at + DRAIN_RETENTION_S
 
-    def add_answer(self, generation: ForwardedGeneration, outbox: Outbox) -> None:
+    def add_answer(self, generation: ForwardedGeneration, outbox: Outbox, cluster_token: bytes) -> None:
         """Call before the engine starts a generation whose request has a handle."""
         request = generation.request
-        generation.start_recording(recorder := create_recorder(request))
+        generation.start_recording(recorder := create_recorder(request, cluster_token))
         generation.on_end = self._handle_end
         self._running[request.handle] = _Answer(recorder, generation, outbox, request.stream_id)
         self._schedule_sweep()

@@ -34,6 +34,11 @@ def has_spare_capacity(link: ReplicaLink, stream: Stream) -> bool:
     )
 
 
+def is_idle_enough(link: ReplicaLink) -> bool:
+    """Return whether the replica has a spare stream and idle prefill time."""
+    return link.load.has_stream_room(1, link.load.bounds.rated_streams) and link.load.has_idle_queue()
+
+
 def choose_resume_link(
     links: list[ReplicaLink],
     stream: Stream,

@@ -6,7 +6,12 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.frames import Cut
 from spotmesh.router import errors
 from spotmesh.router.balancing.balancer import Balancer
-from spotmesh.router.balancing.resume_choice import has_spare_capacity, has_withheld_output, is_stall_lasting
+from spotmesh.router.balancing.resume_choice import (
+    has_spare_capacity,
+    has_withheld_output,
+    is_idle_enough,
+    is_stall_lasting,
+)
 from spotmesh.router.dispatch.resumption import Resumer, iterate_attached_streams
 from spotmesh.router.dispatch.targets import Drawback, Target
 from spotmesh.router.replicas.health import SILENCE_EVACUATION_S, SILENCE_TIMEOUT_S
@@ -99,6 +104,7 @@ class Evacuator:
 
         After the last attempt the stream fails, so any replica is better.
         """
+        self._resumer.forgive_stalls(stream)
         has_attempts = stream.failures is None or stream.failures.allows_move(is_optional=cause == "slow")
         is_movable = stream.is_resumable and not (stream.is_pinned and cause == "slow")
         if not ((self._resumer.has_budget or is_last_attempt) and has_attempts and is_movable):
@@ -115,6 +121,8 @@ class Evacuator:
             return False
         link.cancel_stream(stream, may_reconnect=stream.is_awaiting_replica)
         failures.add_move(is_optional=cause == "slow")
+        if link.health.stalled_s and stream.has_progress:
+            failures.record_stall(link.slot_id)
         self._resumer.resume_stream(stream, cause, is_charged=True)
         return True
 
@@ -142,9 +150,4 @@ class Evacuator:
 
     def _has_spare_speed(self, link: ReplicaLink) -> bool:
         """A move from a slow replica uses only spare streams and idle prefill, so it displaces no request."""
-        load = link.load
-        return (
-            load.relative_speed == 1
-            and load.has_stream_room(1, load.bounds.rated_streams)
-            and load.has_idle_queue()
-        )
+        return link.load.relative_speed == 1 and is_idle_enough(link)

@@ -12,6 +12,7 @@ from spotmesh.router import errors
 from spotmesh.router.admission.decision import Admission
 from spotmesh.router.balancing.balancer import Balancer
 from spotmesh.router.balancing.overflow import OverflowLinks
+from spotmesh.router.balancing.resume_choice import is_idle_enough
 from spotmesh.router.dispatch.attribution import FailureAttribution
 from spotmesh.router.dispatch.targets import Drawback, TargetChooser
 from spotmesh.router.replicas.health import SILENCE_TIMEOUT_S
@@ -24,6 +25,8 @@ from spotmesh.router.telemetry.counters import Counters
 RESUME_BUDGET_PER_ADMISSION = 0.5
 RESUME_BUDGET_PER_S = 20.0
 MIN_RESUME_BUDGET_LIMIT = 100
+MAX_FAILED_SEARCHES_PER_TICK = 8
+"""For resumes beyond the budget. Thousands may wait, and each search samples only a few replicas."""
 
 
 def iterate_attached_streams(link: ReplicaLink) -> Iterator[Stream]:
@@ -60,6 +63,7 @@ class Resumer:
         self.attribution = FailureAttribution(config, balancer)
         self.targets = TargetChooser(balancer, self.attribution, links)
         self._budget = float(MIN_RESUME_BUDGET_LIMIT)
+        self._failed_search_count = 0
 
     @property
     def queued_count(self) -> int:
@@ -77,6 +81,7 @@ class Resumer:
         self.attribution.discard_stream(stream)
 
     def refill_budget(self, interval_s: float, open_count: int) -> None:
+        self._failed_search_count = 0
         self._budget = min(
             self._budget + RESUME_BUDGET_PER_S * interval_s, MIN_RESUME_BUDGET_LIMIT + open_count
         )
@@ -92,6 +97,7 @@ class Resumer:
         # A replica that has handed over returns every Start at once.
         is_returned = cut.cause == "handover" and not stream.is_served and stream.has_left(link)
         is_rejected = cut.cause == "rejected" or is_returned
+        self.forgive_stalls(stream)
         failures = stream.record_cut(link, was_accepted=not is_rejected)
         if is_rejected:
             self._handle_rejection(stream, link, failures)
@@ -130,6 +136,14 @@ class Resumer:
         self._lost_links.add(link)
         self._batches.add_job(self._resume_lost_streams(link))
 
+    def forgive_stalls(self, stream: Stream) -> None:
+        """Call before the stream's failures are judged."""
+        if stream.failures is not None:
+            links = self._links
+            stream.failures.forgive_stalls(
+                link.slot_id for link in links if (link.is_ready or link.is_draining) and not link.is_ejected
+            )
+
     def is_isolated(self) -> bool:
         """Return whether this worker hears from no replica whose engine runs."""
         return not any(
@@ -153,6 +167,7 @@ class Resumer:
         if (not stream.is_resumable or self.is_isolated()) and stream.release_client():
             return
         stream.record_replica_loss(link.entry.region)
+        self.forgive_stalls(stream)
         stream.record_cut(link, was_accepted=True).add_failure(was_accepted=was_accepted)
         if was_accepted and self.attribution.is_cause_of_outage(stream, link):
             stream.fail(errors.create_engine_failure(""))
@@ -231,13 +246,17 @@ class Resumer:
         return None
 
     def _start_resume(self, stream: Stream, *, is_charged: bool) -> bool:
-        if is_charged and not self.has_budget:
+        """Beyond the budget, a resume uses only idle prefill time and spare streams."""
+        exceeds_budget = is_charged and not self.has_budget
+        if exceeds_budget and self._failed_search_count >= MAX_FAILED_SEARCHES_PER_TICK:
             return False
-        if (target := self.targets.choose_target(stream)) is None:
+        target = self.targets.choose_target(stream)
+        if target is None or (exceeds_budget and not is_idle_enough(target.link)):
+            self._failed_search_count += exceeds_budget
             return False
         if target.drawback is Drawback.RESTART:
             stream.discard_unseen_output()
-        self._budget -= is_charged
+        self._budget -= is_charged and not exceeds_budget
         self._start_stream(stream, target.link)
         return True
 

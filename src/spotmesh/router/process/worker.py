@@ -140,7 +140,7 @@ class Worker:
         # Polling in batches delays tokens too, and the setting bounds the sum.
         poll_delay_s = min(POLL_INTERVAL_S, router.max_flush_interval_s / 2)
         self._admission.capacity.smooth_interval_s = router.max_flush_interval_s - poll_delay_s
-        self._api = Api(config, self.dispatcher, CursorCodec(admin_token))
+        self._api = Api(config, self.dispatcher, CursorCodec(admin_token, self._credentials.cluster_token))
         self._api.completions.is_behind_balancer = router.weight_port is not None
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
         self._supervisor = _SupervisorLink(

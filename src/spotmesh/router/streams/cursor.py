@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from spotmesh.protocol.envelope import ATTACH_ONLY_SUFFIX, CANCEL_SUFFIX, ENTRY_SEPARATOR, RECEIPT_SEPARATOR
 from spotmesh.protocol.frames import Endpoint, Finish
+from spotmesh.protocol.hidden_entries import EntryCipher
 from spotmesh.protocol.openai import ApiError, ApiKey, CompletionRequest
 from spotmesh.protocol.replicas import ReplicaEntry
 
@@ -162,9 +163,10 @@ def extract_fields(request: CompletionRequest, binding: Binding) -> ParsedFields
 
 
 class CursorCodec:
-    def __init__(self, admin_token: str) -> None:
+    def __init__(self, admin_token: str, cluster_token: bytes = b"") -> None:
         """Replicas lack admin_token, so none can make a router dial an address of its choice."""
         self._secret = admin_token.encode()
+        self._cluster_token = cluster_token
         # Each codec has its own key, so a counter never repeats a nonce. Random nonces under one key would
         # reach their collision bound in days at 25,000 requests/s.
         self._salt = secrets.token_bytes(_SALT_BYTES)
@@ -218,6 +220,10 @@ class CursorCodec:
             match[5] is not None,
             wall_time - cursor.issued_at,
         )
+
+    def decrypt_transcript(self, transcript: bytes, completion_id: str) -> bytes:
+        """Raise ValueError if an entry that the client must not read is not one of that response."""
+        return EntryCipher(self._cluster_token, completion_id).decrypt_transcript(transcript)
 
     def _encode_receipt(self, receipt: Receipt, binding: Binding) -> bytes:
         """Return a JSON string, since it becomes the body of a request whose content type is JSON."""

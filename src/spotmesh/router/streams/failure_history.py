@@ -5,10 +5,12 @@ on those replicas the failures come at random.
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 MAX_FAILURES = 3
+MAX_FORGIVEN_STALLS = 3
 MAX_REJECTIONS = 3
 MAX_LOST_TOKENS = 2
 """A crash may lose the last tokens before it."""
@@ -55,6 +57,9 @@ class FailureHistory:
     queued_s: float = 0.0
     """The wait for a replica since the last one that accepted the stream."""
     engine_failure_count: int = 0
+    _stalled_slot_ids: list[str] = field(default_factory=list)
+    """The replicas that stalled after they had advanced the answer, and still count as failures."""
+    _forgiven_count: int = 0
     _repeat_count: int = 0
     _engine_failure: EngineFailure | None = None
     _outage_index: int | None = None
@@ -82,6 +87,17 @@ class FailureHistory:
             self.optional_move_count += 1
         else:
             self.add_failure()
+
+    def record_stall(self, slot_id: str) -> None:
+        self._stalled_slot_ids.append(slot_id)
+
+    def forgive_stalls(self, working_slot_ids: Iterable[str]) -> None:
+        """A replica that has recovered was not lost. The request may still cause stalls, so few are free."""
+        for slot_id in working_slot_ids if self._stalled_slot_ids else ():
+            while slot_id in self._stalled_slot_ids and self._forgiven_count < MAX_FORGIVEN_STALLS:
+                self._stalled_slot_ids.remove(slot_id)
+                self._forgiven_count += 1
+                self.weight -= 1
 
     def add_engine_failure(self, failure: EngineFailure) -> bool:
         """Return whether the request is to blame: engines failed alike on it, without advancing its answer.

@@ -109,6 +109,8 @@ class ResumableStream(EnvelopeStream):
 
     def prepare_resume(self) -> None:
         super().prepare_resume()
+        if self.transcript and len(self.transcript) == self.client_transcript_size:
+            self._decrypt_client_transcript()
         if self.reconnect and self._attempt and not self._attempt.has_claim:
             self._is_claim_pending, loop = True, asyncio.get_running_loop()
             self._claim_timer = loop.call_later(
@@ -216,6 +218,15 @@ class ResumableStream(EnvelopeStream):
         if self._binding:
             self.cut_exchange()
         return bool(self._binding)
+
+    def _decrypt_client_transcript(self) -> None:
+        """Most reconnects reach their replica and need no transcript, so this waits for a continuation."""
+        try:
+            self.transcript[:] = self._codec.decrypt_transcript(bytes(self.transcript), self.completion_id)
+        except ValueError:
+            self.continuation_error = errors.STREAM_LOST
+        else:
+            self.client_transcript_size = len(self.transcript)
 
     def _wait_for_claim(self) -> bool:
         return super()._wait_for_claim() if self.reconnect is None else self._is_claim_pending

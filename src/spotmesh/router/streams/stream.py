@@ -30,6 +30,8 @@ from spotmesh.router.telemetry.counters import Counters
 
 CLAIM_TIMEOUT_S = 0.4
 """Output waits this long after admission for the claim, so that a duplicate gets a 409, not an event."""
+LAST_CLAIM_WAIT_S = 0.02
+"""The last part of that wait has its own timer, so that a stalled worker first reads a waiting verdict."""
 REFUSAL_TIMEOUT_S = 0.15
 """A refusal this long after admission still meets the promise of 200 ms."""
 KEEP_ALIVE_CHUNK = format_chunk(KEEP_ALIVE_COMMENT + BLOCK_END)
@@ -286,12 +288,14 @@ class Stream(AccountedStream):
         if self._attempt and self._owner.ledger.is_forwarded(self._attempt.key):
             # The verdict passes through the store, so it gets all the time that the TTFT target leaves.
             timeout_s = max(timeout_s, self._owner.bounds.max_delay_s)
-        wait_s = self.admitted_at + timeout_s - time.monotonic()
-        if wait_s > 0 and self._claim_timer is None:
-            self._claim_timer = asyncio.get_running_loop().call_later(
-                wait_s, self._isolate(self._stop_holding)
-            )
-        return wait_s > 0
+        if self._claim_timer is None:
+            wait_s = max(0.0, self.admitted_at + timeout_s - LAST_CLAIM_WAIT_S - time.monotonic())
+            self._claim_timer = asyncio.get_running_loop().call_later(wait_s, self._start_last_claim_wait)
+        return True
+
+    def _start_last_claim_wait(self) -> None:
+        stop_holding = self._isolate(self._stop_holding)
+        self._claim_timer = asyncio.get_running_loop().call_later(LAST_CLAIM_WAIT_S, stop_holding)
 
     def _stop_holding(self) -> None:
         self._is_claim_pending = False
