@@ -38,6 +38,7 @@ The misses of the full-scale runs [3](bugs/routing/full-scale-run-3.md) and [4](
 | --- | --- |
 | [engines](bugs/engines) | The agent, its engine adapter, and resumed answers |
 | [routing](bugs/routing) | Admission, fairness, and the choice of a replica |
+| [billing](bugs/billing) | Usage records, limits per key, and the keys file |
 | [router](bugs/router) | HTTP, TLS, API keys, workers and load balancers |
 | [ledger](bugs/ledger) | Request IDs, rollbacks and clocks |
 | [stores](bugs/stores) | etcd members, SQLite and their disks |

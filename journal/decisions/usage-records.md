@@ -34,6 +34,7 @@ and paid for no output. They now have entries with only a count.
 Records with increments would add up without a rule, but the increment of a killed router would be missing from an answer that the client received whole.
 So each record counts from the response's start, and a bill takes one record per response ID. That also makes it harmless to write a line twice, so the collector needs no transaction
 between the file and the ring. The cost: a client that presents one cursor for several continuations is billed for the last only. Each still has its record.
+[A later fix](../bugs/billing/billing-9-forged-transcript-lowers-bill.md) closed that, and [another](../bugs/billing/carried-4-dropped-records.md) keeps totals per key when the ring is full.
 
 ## Cost
 
