@@ -8,6 +8,8 @@ A field that the agent or the engine ignored could change the answer without a s
 ## Decision
 
 Each field of the SDKs' request types is translated, cannot change the answer, or gets a 400 that names it.
+`tests/agent/answer/test_request_schemas.py` walks Anthropic's types to their leaves, and OpenAI's top-level fields, so a new field in an SDK fails it.
+The nested fields of OpenAI's APIs go to the engine as they are.
 
 The requests of Claude Code 2.1.361 and Codex, captured with a local server, set the limits of what may be refused:
 

@@ -10,6 +10,9 @@ the engine's own, and the translation kept the echo. A server whose streams echo
 **Fix.** A prefilled chat with `echo: false`, which is what the translation sends, is assembled from a stream. It can now resume too.
 Where an echo remains, the translation removes it: on a server whose streams echo, and in llama.cpp's whole reply to a request with stop strings.
 
+On real llama.cpp, 20 requests with whitespace, tags and thinking in the prefill were compared with their streams. Two had a stray thinking block, because the template
+adds a newline to the reasoning. So all reasoning before the echo of a prefill's text counts as echo.
+
 **Rejected.** Removing the prefill from any reply that begins with it: a model may really repeat it, as after the prefill `-`.
 Assembling requests with stop strings from a stream too: at the token limit, llama.cpp's stream omits text that could begin a stop string.
 

@@ -9,6 +9,7 @@ Claude Code sends results in the order in which its tools finish.
 
 **Fix.** Results are sorted by their calls. Their images, which a chat's tool message cannot hold, follow with the number of their call.
 A missing or extra result would shift the positions too, so it gets a 400, as from Anthropic.
+Chats and `/v1/responses` have the same fault on every engine, so their results are sorted too.
 
 **Rejected.** Writing the ID into each result's text: the calls show no ID either.
 

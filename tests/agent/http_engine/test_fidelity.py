@@ -330,7 +330,7 @@ async def test_call_that_the_limit_or_the_context_truncates_is_incomplete(limit,
         assert (answer[-2]["item"]["status"], answer[-1]["type"]) == ("incomplete", "response.incomplete")
 
 
-@pytest.mark.parametrize("endpoint", ["chat", "messages", "responses"])
+@pytest.mark.parametrize("endpoint", ["chat", "responses"])
 async def test_arguments_that_are_not_json_pass_only_in_the_engines_uncut_answer(endpoint):
     body = build_body(endpoint, tools=TOOLS)
     async with open_server(is_vllm=False, script='So it is<call>run {"a": 1}}</call>') as (server, engine):

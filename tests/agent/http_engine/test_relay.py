@@ -231,3 +231,24 @@ async def test_counts_in_llama_cpps_prefill_progress_belong_to_an_earlier_reques
     generation, _ = await relay_reply(200, events, has_timings=True)
     prefix = decode_transcript(generation.outputs[0][1])
     assert (prefix.prompt_tokens, prefix.token_count) == (7, 1)
+
+
+@pytest.mark.parametrize("stream", [True, False])
+async def test_relayed_chat_has_no_reasoning_that_the_client_excluded(stream):
+    deltas = [
+        {},
+        {"reasoning_content": "secret"},
+        {"reasoning_details": [{"text": "secret"}]},
+        {"content": "So"},
+    ]
+    choices = [{"delta": delta, "logprobs": {"token": delta.get("content", "secret")}} for delta in deltas]
+    events = [{"choices": [choice]} for choice in choices] + [build_event({}, "stop"), "[DONE]"]
+    message = {name: value for delta in deltas for name, value in delta.items()}
+    reply = {"choices": [{"message": message, "logprobs": {"token": "secret"}, "finish_reason": "stop"}]}
+    body = CHAT_BODY | {"stream": stream, "logprobs": True, "include_reasoning": False}
+    async with open_engine() as (server, engine):
+        server.scripted_reply = 200, format_events(events) if stream else json.dumps(reply).encode()
+        generation, outcome = await run_generation(engine, body)
+    output = b"".join(data for data, _ in generation.outputs) + generation.end
+    assert outcome == "finished" and b'"content":"So"' in output and b"secret" not in output
+    assert (b'"token":"So"' in output) == stream

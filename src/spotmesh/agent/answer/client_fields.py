@@ -10,7 +10,8 @@ from collections.abc import Set
 import msgspec
 
 from spotmesh.agent.answer.deltas import JsonObject
-from spotmesh.agent.answer.errors import RequestRejectedError
+from spotmesh.agent.answer.errors import RequestRejectedError, create_parameter_error
+from spotmesh.agent.answer.openai_fields import translate_openai_fields
 from spotmesh.agent.answer.reviewed_fields import (
     ANSWER_FIELDS,
     IGNORED_CONTROLS,
@@ -33,6 +34,7 @@ def decode_fields(body: bytes) -> JsonObject:
 
 def decode_client_fields(start: Start, traits: EngineTraits) -> JsonObject:
     fields = remove_controls(decode_fields(start.body), traits.allowed_fields)
+    translate_openai_fields(fields, start.endpoint, traits)
     if traits.server_name in REVIEWED_SERVERS:
         # The reviewed version ignores any other field, and a later version may read it as a control.
         fields = {
@@ -66,19 +68,14 @@ def remove_controls(fields: JsonObject, allowed_fields: Set[str] = frozenset()) 
     return fields
 
 
-def _create_parameter_error(name: str, problem: str, code: str) -> RequestRejectedError:
-    error = {"message": f"{name} {problem}.", "type": "invalid_request_error", "code": code, "param": name}
-    return RequestRejectedError(400, {**error})
-
-
 def _create_control_error(name: str) -> RequestRejectedError:
     problem = "is not supported: it controls the engine, which all clients share"
-    return _create_parameter_error(name, problem, "unsupported_parameter")
+    return create_parameter_error(name, problem, "unsupported_parameter")
 
 
 def _remove_template_arguments(options: object) -> JsonObject:
     if not isinstance(options, dict):
-        raise _create_parameter_error(TEMPLATE_OPTIONS, "must be an object", "invalid_value")
+        raise create_parameter_error(TEMPLATE_OPTIONS, "must be an object", "invalid_value")
     for name in sorted(REFUSED_TEMPLATE_ARGUMENTS.intersection(options)):
         if options[name] is not None:
             raise _create_control_error(f"{TEMPLATE_OPTIONS}.{name}")

@@ -47,6 +47,11 @@ class RequestRejectedError(Exception):
         self.body = msgspec.json.encode({"error": error})
 
 
+def create_parameter_error(name: str, problem: str, code: str) -> RequestRejectedError:
+    error = {"message": f"{name} {problem}.", "type": "invalid_request_error", "code": code, "param": name}
+    return RequestRejectedError(400, {**error})
+
+
 class ReplyTooLargeError(Exception):
     """The reply exceeds MAX_REPLY_BYTES, as it would on any other replica."""
 

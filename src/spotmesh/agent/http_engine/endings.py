@@ -13,7 +13,7 @@ from dataclasses import replace
 
 import msgspec
 
-from spotmesh.agent.answer.deltas import JsonObject, is_json
+from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import EngineError, ReplyTooLargeError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
@@ -27,6 +27,13 @@ MAX_TOKENS_PER_STEP = 16
 _find_token_counts = re.compile(rb"^vllm:generation_tokens_total(\{.*\}) (\S+)", re.MULTILINE).findall
 
 
+def get_arguments_text(call: object) -> str:
+    match call:
+        case {"function": {"arguments": str(text)}}:
+            return text
+    return ""
+
+
 class CallArguments:
     def __init__(self) -> None:
         self._parts_by_index: dict[int, list[str]] = defaultdict(list)
@@ -34,8 +41,14 @@ class CallArguments:
     def add_text(self, call_index: int, text: str) -> None:
         self._parts_by_index[call_index].append(text)
 
-    def has_invalid_json(self) -> bool:
-        return not all(is_json("".join(parts) or "{}") for parts in self._parts_by_index.values())
+    def add_delta(self, delta: JsonObject) -> None:
+        """A call counts from its first part on, which may have only a name."""
+        for call in calls if isinstance(calls := delta.get("tool_calls"), list) else ():
+            if isinstance(call, dict) and isinstance(index := call.get("index"), int):
+                self._parts_by_index[index].append(get_arguments_text(call))
+
+    def list_texts(self) -> list[str]:
+        return ["".join(parts) for parts in self._parts_by_index.values()]
 
 
 async def probe_ending_evidence(client: ServerClient, traits: EngineTraits) -> EngineTraits:
@@ -59,30 +72,44 @@ async def confirm_by_tokens(client: ServerClient, token_ids: list[int], fields: 
     """
     if not token_ids:
         raise EngineError("the server ended the answer before its first token")
-    last_id = token_ids[-1]
-    if last_id in (fields.get("stop_token_ids") or ()):
+    if _is_known_end_token(client, token_ids[-1], fields):
         return True
-    if last_id in client.end_token_ids and not fields.get("ignore_eos"):
-        return True
-    if stop_strings := get_stop_strings("chat", fields.get):
-        tail_size = max(len(stop.encode()) for stop in stop_strings) + MAX_TOKENS_PER_STEP
-        try:
-            tail = await client.fetch_token_text(token_ids[-tail_size:])
-        except RequestRejectedError:
-            return False
-        if any(stop in tail for stop in stop_strings):
+    try:
+        if await find_stop_string(client, token_ids, fields):
             return True
-    is_end_token = not fields.get("ignore_eos") and await _detect_end_token(client, last_id)
+    except RequestRejectedError:
+        return False
+    is_end_token = await detect_end_token(client, token_ids[-1], fields)
     if is_end_token is False:
         raise EngineError("the server ended the answer before its end-of-turn token")
     return bool(is_end_token)
 
 
-async def _detect_end_token(client: ServerClient, token_id: int) -> bool | None:
+async def find_stop_string(client: ServerClient, token_ids: list[int], fields: JsonObject) -> str | None:
+    """Return the stop string in which token_ids end. Raise RequestRejectedError without /detokenize."""
+    stop_strings = get_stop_strings("chat", fields.get)
+    if not (stop_strings and token_ids) or _is_known_end_token(client, token_ids[-1], fields):
+        return None
+    tail_size = max(len(stop.encode()) for stop in stop_strings) + MAX_TOKENS_PER_STEP
+    tail = await client.fetch_token_text(token_ids[-tail_size:])
+    return next((stop for stop in stop_strings if stop in tail), None)
+
+
+def _is_known_end_token(client: ServerClient, token_id: int, fields: JsonObject) -> bool:
+    return token_id in (fields.get("stop_token_ids") or ()) or (
+        token_id in client.end_token_ids and not fields.get("ignore_eos")
+    )
+
+
+async def detect_end_token(client: ServerClient, token_id: int, fields: JsonObject) -> bool | None:
     """No endpoint names those tokens, so the server is made to generate this one. None if it refuses."""
-    fields = {"messages": [QUESTION], "return_token_ids": True, "max_tokens": 2}
+    if _is_known_end_token(client, token_id, fields):
+        return True
+    if fields.get("ignore_eos"):
+        return False
+    probe_fields = {"messages": [QUESTION], "return_token_ids": True, "max_tokens": 2}
     for forcing_fields in list_forcing_fields(token_id):
-        choices = (await try_probe(client, fields | forcing_fields)).choices
+        choices = (await try_probe(client, probe_fields | forcing_fields)).choices
         generated_ids = [each for choice in choices for each in choice.token_ids or ()]
         if generated_ids == [token_id]:
             client.end_token_ids.add(token_id)

@@ -1,7 +1,6 @@
 """Runs one generation of a chat or a completion against the server."""
 
 import contextlib
-import math
 from collections.abc import Collection
 
 import msgspec
@@ -35,6 +34,7 @@ from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.cache_counter import CacheCounter
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ReplyHook, ServerClient
 from spotmesh.agent.http_engine.endings import confirm_by_tokens, confirm_unproven_ending, rule_out_shutdown
+from spotmesh.agent.http_engine.finish_reason import LIMIT_REASONS, CallCheck
 from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.opaque_relay import OpaqueRelay
 from spotmesh.agent.http_engine.relay import StreamRelay
@@ -244,44 +244,47 @@ class Exchange:
             self._answer, self._traits, generation.record_activity, generation.record_work, opening
         )
         await self._read_stream(fields, relay)
-        token_id = relay.get_stop_token_id()
-        if relay.has_invalid_call():
+        ending, token_id = relay.get_ending(), relay.get_stop_token_id()
+        truncation = await self._create_call_check(fields).find_truncation(ending)
+        if ending.has_invalid_call and not (ending.finish_reason in LIMIT_REASONS or ending.matched_stop):
             await rule_out_shutdown(self._client, self._generation, self._traits)
-            if is_continuation:
-                raise NotResumableError("the continuation has a tool call whose arguments are not JSON")
-        relay.finish_answer("" if token_id is None else await self._client.fetch_token_text([token_id]))
+        if ending.has_invalid_call and is_continuation and not truncation:
+            raise NotResumableError("the continuation has a tool call whose arguments are not JSON")
+        stop_token_text = "" if token_id is None else await self._client.fetch_token_text([token_id])
+        relay.finish_answer(stop_token_text, truncation)
 
     async def _relay_opaque_answer(self) -> None:
-        generation = self._generation
-        relay = OpaqueRelay(generation, self._request, self._withheld)
+        generation, fields = self._generation, self._request.fields
+        relay = OpaqueRelay(generation, self._request, self._withheld, self._traits)
+        check = self._create_call_check(fields)
         if self._request.is_streaming:
-            await self._read_stream(self._request.fields, relay)
+            await self._read_stream(fields, relay)
+            for choice, ending in relay.list_endings():
+                choice["finish_reason"] = await check.find_truncation(ending) or ending.finish_reason
             relay.finish_answer()
             return
         generation.expect_silence()
-        fields = self._request.fields
-        options: JsonObject = {}
-        if self._request.is_chat and fields.get("tools") and self._traits.reports_token_ids:
-            # vLLM omits the token IDs together with the reasoning.
-            options = {"include_reasoning": True} if self._request.omits_reasoning else {}
-            options["return_token_ids"] = True
-        body = await self._client.fetch_body(self._path, fields | options, self._on_head)
+        body = await self._client.fetch_body(self._path, fields | relay.options, self._on_head)
         reply, counts = await run_step(lambda: relay.parse_whole_reply(body))
-        call_choices = [choice for choice in reply["choices"] if choice["finish_reason"] == "tool_calls"]
-        if not all([await self._confirm_choice(choice, counts.prompt_tokens) for choice in call_choices]):
+        is_confirmed = True
+        for choice, ending in relay.list_endings(reply):
+            if ending.finish_reason == "tool_calls":
+                is_confirmed &= await self._confirm_choice(choice, is_at_limit=check.is_at_limit(ending))
+            choice["finish_reason"] = await check.find_truncation(ending) or ending.finish_reason
+        if not is_confirmed:
             await confirm_unproven_ending(self._client, generation, self._traits)
-        if options:
-            relay.remove_unrequested_fields(reply)
+        relay.remove_unrequested_fields(reply)
         usage = read_reported_usage(reply.get("usage"))
         generation.finish(await run_step(lambda: msgspec.json.encode(reply)), counts, usage=usage)
 
-    async def _confirm_choice(self, choice: JsonObject, prompt_token_count: int) -> bool:
+    def _create_call_check(self, fields: JsonObject) -> CallCheck:
+        return CallCheck(self._client, self._traits, fields, self._max_model_len)
+
+    async def _confirm_choice(self, choice: JsonObject, *, is_at_limit: bool) -> bool:
         # Only vLLM, which has stop_reason, is known to include the end-of-turn token in token_ids.
         if (token_ids := choice.get("token_ids")) is None or "stop_reason" not in choice:
             return False
-        free_count = (self._max_model_len or math.inf) - prompt_token_count
-        token_limit = min(self._request.get_token_limit() or math.inf, free_count)
-        if choice["stop_reason"] is not None or len(token_ids) >= token_limit:
+        if choice["stop_reason"] is not None or is_at_limit:
             return True
         return await confirm_by_tokens(self._client, token_ids, self._request.fields)
 

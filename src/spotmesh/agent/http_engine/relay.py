@@ -10,7 +10,6 @@ from spotmesh.agent.answer.deltas import (
     TEXT_LABELS,
     JsonObject,
     build_arguments_delta,
-    list_arguments,
     merge_delta,
 )
 from spotmesh.agent.answer.errors import EngineError
@@ -18,6 +17,7 @@ from spotmesh.agent.answer.output import NO_EXTRAS, Extras
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.answer.verifier import ContinuationOpening
 from spotmesh.agent.http_engine.endings import CallArguments
+from spotmesh.agent.http_engine.finish_reason import ReportedEnding
 from spotmesh.agent.http_engine.replies import Choice, Reply, parse_reply
 from spotmesh.agent.http_engine.tokenizer import is_conventional_special_token
 
@@ -37,7 +37,7 @@ def _get_other_fields(fields: JsonObject, names: Set[str]) -> JsonObject:
 
 
 class StreamRelay:
-    """Call finish_answer() after the server's [DONE]."""
+    """Call get_ending() and finish_answer() after the server's [DONE]."""
 
     def __init__(
         self,
@@ -58,7 +58,9 @@ class StreamRelay:
         self.options: JsonObject = {"stream": True}
         """What the agent adds to the client's request. The client does not see the results."""
         self.options["stream_options"] = (request.fields.get("stream_options") or {}) | COUNTING_OPTIONS
-        if request.uses_token_ids or self._includes_stop_text:
+        # Only the last token shows whether a call that reaches the token limit is whole.
+        needs_last_token = traits.reports_token_ids and request.fields.get("tools")
+        if request.uses_token_ids or self._includes_stop_text or needs_last_token:
             self.options["return_token_ids"] = True
         if self._includes_stop_text:
             # The server then sends text without delay, and the Answer holds what may begin a stop string.
@@ -74,7 +76,7 @@ class StreamRelay:
         self._arguments = CallArguments()
         self._pending_piece: TextSegment | None = None
         """The latest text, while it may be the part of a token that precedes a stop string."""
-        self._token_count = 0
+        self._prompt_token_count = self._token_count = 0
         self._last_choice: Choice | None = None
         self._last_piece: TextSegment | None = None
         self._end_extras = Extras({}, {}, {})
@@ -87,6 +89,7 @@ class StreamRelay:
             if reply.prompt_progress.cache is not None:
                 self._answer.save_cached_tokens(reply.prompt_progress.cache)
         if counts := reply.get_prompt_counts():
+            self._prompt_token_count = counts[0]
             self._answer.record_prompt(*counts)
         choices = reply.choices or [Choice()]
         if len(choices) > 1 or choices[0].index:
@@ -115,14 +118,22 @@ class StreamRelay:
             event_fields = _get_other_fields(fields, self._hidden_fields)
             self._add_piece(piece, Extras(event_fields, choice_fields, delta_fields))
 
-    def has_invalid_call(self) -> bool:
-        """Return whether the server reports a success for a call whose arguments are not JSON."""
-        return bool(self._last_choice) and not self._is_truncated() and self._arguments.has_invalid_json()
-
-    def _is_truncated(self) -> bool:
+    def _get_last_choice(self) -> tuple[Choice, str]:
+        """Also return its finish_reason."""
         choice = self._last_choice
-        return choice is not None and (
-            choice.finish_reason == "length" or isinstance(choice.stop_reason, str)
+        if not (choice and choice.finish_reason):
+            raise EngineError("the server sent [DONE] before a finish_reason")
+        return choice, choice.finish_reason
+
+    def get_ending(self) -> ReportedEnding:
+        choice, reason = self._get_last_choice()
+        return ReportedEnding(
+            reason,
+            choice.stop_reason or choice.matched_stop,
+            self._arguments.list_texts(),
+            self._prompt_token_count,
+            self._token_count,
+            choice.token_ids or (),
         )
 
     def get_stop_token_id(self) -> int | None:
@@ -136,10 +147,9 @@ class StreamRelay:
             return choice.token_ids[-1] if "<" in text + choice.stop_reason else None
         return choice.token_ids[-1] if choice.get_output() and choice.finish_reason != "length" else None
 
-    def finish_answer(self, stop_token_text: str = "") -> None:
-        choice = self._last_choice
-        if not (choice and choice.finish_reason):
-            raise EngineError("the server sent [DONE] before a finish_reason")
+    def finish_answer(self, stop_token_text: str = "", truncation: str | None = None) -> None:
+        """truncation replaces the server's finish_reason."""
+        choice, reason = self._get_last_choice()
         if self._opening:
             self._opening.check_end(self._token_count)
         stop_text = stop_token_text
@@ -150,7 +160,7 @@ class StreamRelay:
         ):
             stop_text = choice.stop_reason
         ending = Ending(
-            choice.finish_reason,
+            truncation or reason,
             self._token_count,
             self._last_piece,
             stop_text,
@@ -173,8 +183,8 @@ class StreamRelay:
 
     def _build_piece(self, choice: Choice, delta: JsonObject, token_count: int) -> TextSegment:
         request = self._answer.request
-        for call_index, text in list_arguments(delta):
-            self._arguments.add_text(call_index, text)
+        if "tool_calls" in delta:
+            self._arguments.add_delta(delta)
         if opening := self._opening:
             if delta or token_count > (choice.finish_reason == "stop"):
                 opening.check_whitespace(delta.get(CONTENT, ""), token_count)

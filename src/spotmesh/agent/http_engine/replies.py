@@ -60,6 +60,8 @@ class Choice(msgspec.Struct):
     delta: JsonObject | None = None
     token_ids: list[int] | None = None
     stop_reason: str | int | None = None
+    matched_stop: object = None
+    """SGLang's name for stop_reason."""
 
     def get_output(self) -> JsonObject:
         """Return the delta without its role and its empty fields, in the order of generation."""

@@ -5,13 +5,14 @@ from collections.abc import Sequence
 
 import msgspec
 
-from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
+from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject, is_json
 from spotmesh.agent.answer.errors import RequestRejectedError
 from spotmesh.agent.answer.transcript import Prefix
+from spotmesh.agent.http_engine.endings import CallArguments
+from spotmesh.agent.http_engine.finish_reason import FILTER_REASONS, LIMIT_REASONS, get_matched_stop
 
 _BLOCK_TYPES = dict.fromkeys(REASONING_LABELS, "thinking") | {CONTENT: "text"}
 """By label, in the order of generation. A type is also the name of the field that holds the block's text."""
-_LIMIT_REASONS = ("length", "max_tokens", "max_length", "model_length")
 
 
 def _list_texts(message: JsonObject) -> dict[str, str]:
@@ -27,6 +28,13 @@ def _format_text_block(block_type: str, text: str) -> JsonObject:
 def _format_call_block(call: JsonObject, default_id: str, arguments: JsonObject) -> JsonObject:
     call_id, name = call.get("id") or default_id, (call.get("function") or {}).get("name") or ""
     return {"type": "tool_use", "id": call_id, "name": name, "input": arguments}
+
+
+def _decode_arguments(text: str) -> JsonObject | None:
+    try:
+        return msgspec.json.decode(text or "{}", type=JsonObject)
+    except (msgspec.DecodeError, RecursionError):
+        return None
 
 
 def _format_usage(usage: JsonObject) -> JsonObject:
@@ -58,6 +66,7 @@ class ReplyTranslator:
         block_types = (each for each in map(_BLOCK_TYPES.get, prefix.labels) if each in delivered_types)
         self._block_types = [each for each, _ in itertools.groupby(block_types)]
         self._block_indexes_by_call: dict[int, int] = {}
+        self._arguments = CallArguments()
         self._last_choice: JsonObject = {}
         self._usage: JsonObject = {}
 
@@ -68,17 +77,12 @@ class ReplyTranslator:
     def translate_whole_reply(self, reply: JsonObject) -> JsonObject:
         choice = reply["choices"][0]
         calls = choice["message"].get("tool_calls") or ()
-        ending = self._format_ending(choice, bool(calls))
+        texts = [call["function"].get("arguments") or "" for call in calls]
+        ending = self._format_ending(choice, texts)
         content = list(itertools.starmap(_format_text_block, self._remove_echo(choice["message"]).items()))
         for index, call in enumerate(calls):
-            try:
-                arguments = msgspec.json.decode(call["function"].get("arguments") or "{}", type=JsonObject)
-            except msgspec.DecodeError:
-                if ending["stop_reason"] == "tool_use":
-                    message = "The model wrote a tool call whose arguments are not a JSON object."
-                    raise RequestRejectedError(502, message) from None
-                # The stop_reason says that the call is incomplete.
-                arguments = {}
+            # If they are invalid, the stop_reason says that the call is incomplete.
+            arguments = _decode_arguments(texts[index]) or {}
             content.append(_format_call_block(call, f"toolu_{self._identity['id']}_{index}", arguments))
         return self._format_message(content, **ending, usage=_format_usage(reply.get("usage") or {}))
 
@@ -98,13 +102,16 @@ class ReplyTranslator:
         return events
 
     def format_end(self) -> list[JsonObject]:
-        ending = self._format_ending(self._last_choice, bool(self._block_indexes_by_call))
+        ending = self._format_ending(self._last_choice, self._arguments.list_texts())
         last_delta = {"type": "message_delta", "delta": ending, "usage": _format_usage(self._usage)}
         return [*self._close_block(), last_delta, {"type": "message_stop"}]
 
     def _remove_echo(self, message: JsonObject) -> dict[str, str]:
         """Return the new text of message by block type."""
         texts = _list_texts(message)
+        if self._echoed_texts.get("text"):
+            # The prefill's text has closed its reasoning, to which the template may have added whitespace.
+            texts.pop("thinking", None)
         for block_type in texts.keys() & self._echoed_texts.keys():
             text, echoed_text = texts[block_type], self._echoed_texts.pop(block_type)
             if echoed_text.startswith(text):
@@ -114,17 +121,25 @@ class ReplyTranslator:
                 texts[block_type] = text.removeprefix(echoed_text)
         return texts
 
-    def _format_ending(self, choice: JsonObject, has_calls: bool) -> JsonObject:
-        # The first name is vLLM's and the second SGLang's. Either may be the template's own stop.
-        stop_text = choice.get("stop_reason") or choice.get("matched_stop")
-        if choice["finish_reason"] in _LIMIT_REASONS:
+    def _format_ending(self, choice: JsonObject, arguments: list[str]) -> JsonObject:
+        """arguments has the text of each call."""
+        stop_text = get_matched_stop(choice)
+        if choice["finish_reason"] in LIMIT_REASONS:
             reason = "max_tokens"
-        elif choice["finish_reason"] in ("content_filter", "refusal"):
+        elif choice["finish_reason"] in FILTER_REASONS:
             reason = "refusal"
         elif stop_text in self._stop_strings:
             return {"stop_reason": "stop_sequence", "stop_sequence": stop_text}
+        elif choice["finish_reason"] == "stop" and self._stop_strings and not all(map(is_json, arguments)):
+            # The server has not named the stop string that cut the call.
+            stop_text = self._stop_strings[0] if len(self._stop_strings) == 1 else None
+            return {"stop_reason": "stop_sequence", "stop_sequence": stop_text}
+        elif None not in map(_decode_arguments, arguments):
+            reason = "tool_use" if arguments else "end_turn"
         else:
-            reason = "tool_use" if has_calls else "end_turn"
+            raise RequestRejectedError(
+                502, "The model wrote a tool call whose arguments are not a JSON object."
+            )
         return {"stop_reason": reason, "stop_sequence": None}
 
     def _format_message(self, content: list[JsonObject], **fields: object) -> JsonObject:
@@ -137,7 +152,9 @@ class ReplyTranslator:
             events = self._open_block(
                 _format_call_block(call, f"toolu_{self._identity['id']}_{call_index}", {})
             )
-        if text := (call.get("function") or {}).get("arguments"):
+        text = (call.get("function") or {}).get("arguments") or ""
+        self._arguments.add_text(call_index, text)
+        if text:
             event = self._format_delta({"type": "input_json_delta", "partial_json": text})
             events.append(event | {"index": self._block_indexes_by_call[call_index]})
         return events

@@ -9,6 +9,7 @@ from spotmesh.agent.answer.client_fields import decode_fields, remove_controls
 from spotmesh.agent.answer.continuation import NO_THINKING_OPTIONS, THINKING_OPTIONS
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import RequestRejectedError
+from spotmesh.agent.answer.openai_fields import restrict_tools
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.messages import schema
 from spotmesh.agent.http_engine.messages.prompt import list_blocks, translate_prompt
@@ -65,23 +66,24 @@ def _translate_tools(request: schema.MessagesRequest, traits: EngineTraits) -> J
     tools, choice = _list_tools(request), request.tool_choice or schema.ToolChoice("auto")
     tool_choice: object = _TOOL_CHOICES.get(choice.type)
     if choice.type == "tool":
-        if not (named_tools := [tool for tool in tools if tool.name == choice.name]):
+        if all(tool.name != choice.name for tool in tools):
             raise RequestRejectedError(
                 400, f"tool_choice names {choice.name[:100]!r}, which is not in tools."
             )
         tool_choice = {"type": "function", "function": {"name": choice.name}}
-        if traits.has_timings:
-            # llama.cpp ignores a named choice.
-            tools, tool_choice = named_tools, "required"
     if not tools:
         if choice.type == "any":
             raise RequestRejectedError(400, "tool_choice 'any' requires tools.")
         return {}
-    return {
+    fields = {
         "tools": list(map(_translate_tool, tools)),
         "tool_choice": tool_choice,
         "parallel_tool_calls": False if choice.disable_parallel_tool_use else None,
     }
+    if traits.has_timings:
+        # Also for count_tokens, which does not take the path of a chat.
+        restrict_tools(fields)
+    return fields
 
 
 def _translate_tool(tool: schema.Tool) -> JsonObject:

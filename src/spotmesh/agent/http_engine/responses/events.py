@@ -149,11 +149,24 @@ class ResponseEvents:
         if status == "completed" and output_count >= min(
             self.max_output_tokens, self.max_total_tokens - input_count
         ):
-            reply.update(status="incomplete", incomplete_details={"reason": "max_output_tokens"})
-            reply.pop("completed_at", None)
+            self.mark_truncated("length")
         self.is_truncated = reply["status"] == "incomplete"
         if self.is_truncated and reply.get("output"):
             reply["output"][-1]["status"] = "incomplete"
+
+    def mark_truncated(self, finish_reason: str) -> None:
+        """This API has no reason for a stop string."""
+        details = {"reason": LIMIT_FIELD} if finish_reason == "length" else None
+        self.reply.update(status="incomplete", incomplete_details=details)
+        self.reply.pop("completed_at", None)
+        self.is_truncated = True
+        for item in (self.reply.get("output") or ())[-1:]:
+            item["status"] = "incomplete"
+
+    def list_arguments(self) -> list[str]:
+        """Return those of each call in the final response."""
+        items = self.reply.get("output") or ()
+        return [str(item.get("arguments") or "") for item in items if item.get("type") == "function_call"]
 
     def get_arguments_text(self, event: JsonObject) -> str:
         return str(event["delta"]) if event["type"] == "response.function_call_arguments.delta" else ""
@@ -161,7 +174,7 @@ class ResponseEvents:
     def correct_last_events(self, events: list[JsonObject]) -> None:
         """Make the events of the completion marker agree with the last of them."""
         if self.is_truncated and (items := events[-1]["response"].get("output")):
-            items[-1]["status"] = "incomplete"
+            events[-1]["type"], items[-1]["status"] = "response.incomplete", "incomplete"
             for event in events:
                 if (
                     event["type"] == "response.output_item.done"

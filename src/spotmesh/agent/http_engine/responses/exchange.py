@@ -32,7 +32,8 @@ from spotmesh.agent.answer.verifier import ContinuationOpening
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.cache_counter import CacheCounter
 from spotmesh.agent.http_engine.client import CHAT_PATH, ReplyHook, ServerClient
-from spotmesh.agent.http_engine.endings import confirm_by_tokens, confirm_unproven_ending
+from spotmesh.agent.http_engine.endings import confirm_by_tokens, confirm_unproven_ending, find_stop_string
+from spotmesh.agent.http_engine.finish_reason import CallCheck, ReportedEnding
 from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.responses.blocks import Block
 from spotmesh.agent.http_engine.responses.chat_continuation import ChatTranslator, translate_to_chat
@@ -123,7 +124,9 @@ class ResponseExchange:
         with convert_malformed_reply():
             response.read_reply(reply := await run_step(lambda: decode_reply(body)))
             correct_cached_tokens(reply.get("usage"), generation.request)
+            arguments = response.list_arguments()
         await self._confirm_ending()
+        await self._mark_truncated_call(self._fields, arguments)
         counts = correct_counts(response.counts, generation.request)
         usage = read_reported_usage(reply.get("usage"))
         generation.finish(await run_step(lambda: msgspec.json.encode(reply)), counts, usage=usage)
@@ -191,9 +194,11 @@ class ResponseExchange:
             if not (relay.has_output or prefix.blocks or isinstance(error, EngineUnavailableError)):
                 await self._check_rejection(fields)
             raise
-        has_invalid_call = not response.is_truncated and relay.arguments.has_invalid_json()
+        with convert_malformed_reply():
+            arguments = response.list_arguments()
         await self._confirm_ending()
-        if has_invalid_call and prefix.blocks:
+        ending = await self._mark_truncated_call(fields, arguments)
+        if ending.has_invalid_call and prefix.blocks and not response.is_truncated:
             raise NotResumableError("the continuation has a tool call whose arguments are not JSON")
         relay.finish_answer()
 
@@ -225,6 +230,21 @@ class ResponseExchange:
                 is_confirmed = True
         if not is_confirmed:
             await confirm_unproven_ending(self._client, self._generation, self._traits)
+
+    async def _mark_truncated_call(self, fields: JsonObject, arguments: list[str]) -> ReportedEnding:
+        response = self._response
+        ending = ReportedEnding("stop", None, arguments, *response.counts[:2])
+        if response.is_truncated or not arguments:
+            return ending
+        match response.raw_messages:
+            case [*_, {"tokens": list(token_ids)}]:
+                ending.last_token_ids = token_ids
+                with contextlib.suppress(RequestRejectedError):
+                    ending.matched_stop = await find_stop_string(self._client, token_ids, fields)
+        check = CallCheck(self._client, self._traits, fields, self._max_model_len)
+        if truncation := await check.find_truncation(ending):
+            response.mark_truncated(truncation)
+        return ending
 
     async def _check_rejection(self, fields: JsonObject) -> None:
         """vLLM finds some invalid requests only after their stream has begun, and reports a failure."""

@@ -16,7 +16,6 @@ from spotmesh.agent.answer.held_text import HeldText, TextSegment
 from spotmesh.agent.answer.raw_output import RawOutput
 from spotmesh.agent.answer.verifier import ContinuationOpening
 from spotmesh.agent.engine import Generation
-from spotmesh.agent.http_engine.endings import CallArguments
 from spotmesh.agent.http_engine.large_json import decode_object
 from spotmesh.agent.http_engine.replies import create_reply_error, estimate_token_count
 from spotmesh.agent.http_engine.responses.blocks import Block, Kind, Role, Text
@@ -76,7 +75,6 @@ class ResponseRelay:
     ) -> None:
         """shapes are the prefixes that can be continued. withheld holds Kinds, and may hold "tool_calls"."""
         self.has_output = False
-        self.arguments = CallArguments()
         self._generation = generation
         self._response = response
         self._shapes = shapes
@@ -160,8 +158,7 @@ class ResponseRelay:
             return
         self._hold_event(event)
         if role is Role.OTHER:
-            if arguments_text := self._response.get_arguments_text(event):
-                self.arguments.add_text(event["output_index"], arguments_text)
+            arguments_text = self._response.get_arguments_text(event)
             self._is_withholding |= "tool_calls" in self._withheld
             self._is_held_resumable, self._has_other_output = False, True
             self._held_token_count += "delta" in event
