@@ -116,6 +116,8 @@ class Agent:
             is_reclaim_likely=isinstance(self._machine, ReclaimForecast) and self._machine.is_reclaim_likely,
             request_count=sum(len(session.generations) for session in replica.sessions),
             rated_streams=self._config.replica.rated_streams,
+            tokens_per_s=self._config.replica.tokens_per_s,
+            prefill_tokens_per_s=self._config.replica.prefill_tokens_per_s,
             settings_backup=self._settings_backup,
             slot_credential=replica.slot_credential,
         )

@@ -60,6 +60,9 @@ class AgentReport(msgspec.Struct, frozen=True, tag=True):
     uptime_s: float = 0.0
     """Since the agent's start."""
     slot_credential: str = ""
+    tokens_per_s: float | None = None
+    prefill_tokens_per_s: float | None = None
+    """Both as rated_streams."""
 
 
 class RevisionCounts(msgspec.Struct):
