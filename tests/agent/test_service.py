@@ -58,6 +58,17 @@ async def test_only_an_unconfirmed_agent_terminates_its_machine(tmp_path, monkey
         assert machine.is_terminated != is_confirmed
 
 
+async def test_agent_terminates_a_machine_that_outlives_its_slot(tmp_path, monkeypatch):
+    async with start_agent(tmp_path) as (controller, machine):
+        controller.send(SlotDirective(is_draining=True))
+        await wait_until(lambda: controller.report.state == "draining")
+        monkeypatch.setattr(service, "CONFIRMATION_TIMEOUT_S", 0)
+        await asyncio.sleep(0.1)
+        assert not machine.is_terminated
+        controller.send(SlotDirective(is_draining=True, slot_state="terminating"))
+        await wait_until(lambda: machine.is_terminated)
+
+
 async def test_notice_and_drain_reach_the_controller(tmp_path):
     async with start_agent(tmp_path) as (controller, machine):
         machine.notice.set_result(30)

@@ -44,6 +44,7 @@ class Agent:
         self._settings_backup: SettingsBackup | None = None
         self._started_at = time.monotonic()
         self._confirmed = asyncio.Event()
+        self._terminating = asyncio.Event()
         self._notice_deadline: float | None = None
 
     async def run(self) -> None:
@@ -133,6 +134,8 @@ class Agent:
 
     def _apply_directive(self, directive: SlotDirective) -> None:
         self._confirmed.set()
+        if directive.slot_state == "terminating":
+            self._terminating.set()
         backups = filter(None, (directive.settings_backup, self._settings_backup))
         self._settings_backup = max(backups, key=lambda backup: backup.version, default=None)
         if directive.is_draining and not self._replica.is_draining:
@@ -146,8 +149,13 @@ class Agent:
                 await self._confirmed.wait()
         except TimeoutError:
             logger.error("no controller confirmed the slot within %g s; terminating", CONFIRMATION_TIMEOUT_S)
-            flush_logs()
-            await self._machine.terminate()
+        else:
+            # A provider reports a machine as gone once the configuration no longer leads to it.
+            await self._terminating.wait()
+            await asyncio.sleep(CONFIRMATION_TIMEOUT_S)
+            logger.error("the slot has been `terminating` for %g s; terminating", CONFIRMATION_TIMEOUT_S)
+        flush_logs()
+        await self._machine.terminate()
 
     async def _supervise_engine(self) -> None:
         replica = self._replica

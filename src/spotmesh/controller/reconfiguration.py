@@ -12,7 +12,12 @@ from typing import Any
 from spotmesh.config.base import ConfigError
 from spotmesh.config.service import ServiceConfig
 from spotmesh.controller.observation.observer import Observer
-from spotmesh.providers.base import CloudProvider, load_provider_module
+from spotmesh.protocol.control import MachineIdentity
+from spotmesh.providers.base import CloudProvider, IncompleteListingError, ProviderError, load_provider_module
+from spotmesh.providers.guard import GuardedProvider
+
+MACHINE_CHECK_TIMEOUT_S = 5.0
+"""Half of the time for which `spotmesh apply` waits."""
 
 Providers = dict[str, CloudProvider]
 
@@ -52,14 +57,53 @@ class Reconfigurer:
         used_regions = {record.offering.region for record in mirror.records.values()}
         for name, region in current.regions.items():
             is_kept = name in config.regions and config.regions[name].provider == region.provider
-            if not is_kept and (name in used_regions or name not in cordoned_regions):
+            is_empty = name not in used_regions or (name not in config.regions and self._is_region_lost(name))
+            if not is_kept and not (is_empty and name in cordoned_regions):
                 raise ConfigError(
                     f"region {name} may have machines; run `spotmesh cordon {name} --wait` "
                     "before you remove it or change its provider"
                 )
         if (open_count := len(config.regions.keys() - cordoned_regions)) < config.min_regions:
             raise ConfigError(f"min_regions is {config.min_regions}, but only {open_count} are not cordoned")
-        await close_providers(await create_providers(config))
+        providers = await create_providers(config)
+        try:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._check_providers(config, providers), MACHINE_CHECK_TIMEOUT_S)
+        finally:
+            await close_providers(providers)
+
+    def _is_region_lost(self, name: str) -> bool:
+        """Then no cordon can empty it, because no API confirms that its machines are gone."""
+        return not self._observer.markets[name].is_reachable and not self._list_reporting_machines(name)
+
+    def _list_reporting_machines(self, region: str) -> list[MachineIdentity]:
+        observer = self._observer
+        agents = map(observer.registry.get_agent, observer.mirror.records.values())
+        identities = (
+            item.report.identity for item in agents if item and item.is_reporting(observer.get_time())
+        )
+        return [item for item in identities if item.offering.region == region]
+
+    async def _check_providers(self, config: ServiceConfig, providers: Providers) -> None:
+        """An API that fails must not block a change, which may be the repair."""
+        for name, region in self._observer.config.regions.items():
+            if name in providers and config.regions[name].provider_options != region.provider_options:
+                with contextlib.suppress(ProviderError):
+                    await self._check_machines(name, GuardedProvider(providers[name]))
+
+    async def _check_machines(self, region: str, provider: CloudProvider) -> None:
+        """Raise ConfigError if provider takes a machine for gone whose agent reports."""
+        try:
+            machines = await provider.list_machines()
+        except IncompleteListingError as error:
+            machines = error.machines
+        listed_ids = {machine.identity.machine_id for machine in machines}
+        for identity in self._list_reporting_machines(region):
+            if identity.machine_id not in listed_ids and (await provider.get_machine(identity)).is_terminated:
+                raise ConfigError(
+                    f"machine {identity.machine_id} runs, but the new provider_options of {region} do not "
+                    f"lead to it; first stop it, or run `spotmesh cordon {region} --wait`"
+                )
 
     async def adopt_config(self, config: ServiceConfig) -> None:
         current = self._observer.config

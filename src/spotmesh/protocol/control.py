@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from spotmesh.protocol.slots import Offering
+from spotmesh.protocol.slots import Offering, SlotState
 
 AgentState = Literal["loading", "ready", "draining"]
 
@@ -161,6 +161,8 @@ class SlotDirective(msgspec.Struct, frozen=True, tag=True):
 
     is_draining: bool
     settings_backup: SettingsBackup | None = None
+    slot_state: SlotState | None = None
+    """Sent only once it is `terminating`. If the machine still runs 45 s later, its agent ends it."""
 
 
 ControllerInput = AgentReport | DemandReport

@@ -167,7 +167,11 @@ class AgentRegistry:
         if agent is None or agent.connection is None:
             return
         was_draining = agent.directive is not None and agent.directive.is_draining
-        directive = SlotDirective(was_draining or record.state not in ACTIVE_STATES, self.settings_backup)
+        directive = SlotDirective(
+            was_draining or record.state not in ACTIVE_STATES,
+            self.settings_backup,
+            record.state if record.state == "terminating" else None,
+        )
         if directive != agent.directive:
             agent.directive = directive
             agent.connection.send(agent.directive)
