@@ -1,16 +1,20 @@
 """`spotmesh apply` on running controllers, in simulated time."""
 
+import contextlib
+import datetime
 from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
+from spotmesh.config.base import ConfigError
 from spotmesh.config.live import LIVE_KEYS
 from spotmesh.config.machines import MachineTypeConfig, RegionalTypeConfig
 from spotmesh.config.policy import PolicyConfig
 from spotmesh.config.schedule import ScheduleConfig
+from spotmesh.providers.base import Machine
 from tests.support.control_plane.market import FakeMarket
-from tests.support.control_plane.world import build_config
+from tests.support.control_plane.world import START_TIME, build_config
 
 DEFAULTS = build_config(4, max_replicas=30)
 REGION = replace(DEFAULTS.regions["r0"], machine_types={"small": RegionalTypeConfig(40, 90)})
@@ -98,3 +102,54 @@ def test_change_of_the_policy_keeps_the_measured_demand(start_world):
         for _ in range(120):
             world.run_for(0.25)
             assert not world.leader or world.leader.candidate.summary.needed_replicas <= demand_replicas
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_options_that_lose_a_running_machine_are_rejected(start_world, is_running):
+    world = start_world(build_config(2, 1))
+    market = world.markets["r0"]
+    machine, regions = (
+        market.machines[0],
+        {"r0": replace(DEFAULTS.regions["r0"], provider_options={"hosts": []})},
+    )
+    machine.is_silent = not is_running
+    world.run_for(4)
+    market.filter_listing = lambda machines: [item for item in machines if item.identity != machine.identity]
+    market.get_machine = lambda identity: Machine(identity, 0.0, is_terminated=is_running)
+    with pytest.raises(ConfigError, match="r0-0 runs") if is_running else contextlib.nullcontext():
+        world.apply_config(regions=regions)
+
+
+def test_agent_is_told_that_its_slot_is_terminating(start_world):
+    world, directives = start_world(build_config(1, 1), controller_count=1), []
+    machine = world.markets["r0"].machines[0]
+    connection = machine.connections[world.leader]
+    send, connection.send = connection.send, lambda directive: (directives.append(directive), send(directive))
+    world.markets["r0"].fails_terminations = True
+    world.change_settings(mode="teardown")
+    world.run_for(10)
+    assert [item.slot_state for item in directives][-2:] == [None, "terminating"]
+
+
+def test_cordoned_region_can_be_removed_once_its_api_and_its_agents_are_silent(start_world):
+    world = start_world(build_config())
+    regions, market = {name: world.config.regions[name] for name in ("r0", "r1")}, world.markets["r2"]
+    for controller in world.controllers.values():
+        controller.unreachable_peers.add("r2")
+    world.change_settings(cordon_region="r2")
+    world.run_for(60)
+    with pytest.raises(ConfigError, match="may have machines"):
+        world.apply_config(regions=regions)
+    for machine in market.machines:
+        market.end_machine(machine, "lost")
+    world.run_for(5)
+    world.apply_config(regions=regions)
+    world.run_until(world.is_converged, 60)
+
+
+def test_schedule_follows_a_correction_of_the_system_clock(start_world):
+    start_time = datetime.datetime.fromtimestamp(START_TIME + 900, datetime.UTC).replace(tzinfo=None)
+    schedule = ScheduleConfig(start_time=start_time, duration_s=3600, replicas=4)
+    world = start_world(build_config(1, schedules={"launch": schedule}), controller_count=1)
+    world.leader.observer.get_wall_time = lambda: world.now + 850
+    world.run_until(lambda: len(world.list_ready_machines()) == 4, 30)

@@ -84,7 +84,6 @@ def test_limit_without_traffic_keeps_two_replicas_inside():
     assert [count_west(run_policy(scenario, "on-demand", alter)[1]) for alter in (None, add_limit)] == [0, 2]
 
 
-@pytest.mark.xfail(reason="keys-5", raises=AssertionError, strict=True)
 def test_overloaded_fleet_at_max_replicas_frees_a_slot_for_a_geography_without_replicas():
     regions = {name: region for name, region in build_regions().items() if region.cloud != "azure"}
     scenario = build_scenario(10, regions=regions, floor=2, min_regions=2, max_replicas=5)

@@ -115,10 +115,11 @@ def print_priced_plan(config: ServiceConfig, stream_count: int | None) -> None:
     for name, region in config.regions.items():
         local = [offering for offering in offerings if offering.region == name]
         counts = Counter(offering.capacity_type for offering in local)
-        cost = sum(item.hourly_cost for item in summarize_supplies(config, [name], local, local, get_price))
+        cost = sum(item.hourly_cost for item in summarize_supplies(config, [name], local, [], get_price))
         table.add_row(name, region.cloud, str(counts["spot"]), str(counts["on-demand"]), f"{cost:,.2f}")
 
-    supplies = summarize_supplies(config, config.regions, offerings, offerings, get_price)
+    ready = [(offering, config.get_capacity_units(offering.machine_type)) for offering in offerings]
+    supplies = summarize_supplies(config, config.regions, offerings, ready, get_price)
     total_cost = sum(supply.hourly_cost for supply in supplies)
     baseline_count = max(plan.needed_replicas, config.min_ready_replicas)
     baseline_cost = compute_on_demand_cost(config, plan.needed_replicas, get_price)

@@ -72,7 +72,10 @@ class FleetConfig(Section, frozen=True, kw_only=True):
 
     def get_capacity_units(self, machine_type: str) -> float:
         """Return how many replicas of the default type one machine replaces, whatever the workload."""
-        replica, unit = self.get_replica_config(machine_type), self.replica
+        return self.convert_to_units(self.get_replica_config(machine_type))
+
+    def convert_to_units(self, replica: ReplicaConfig) -> float:
+        unit = self.replica
         return min(
             replica.rated_streams * replica.tokens_per_s / (unit.rated_streams * unit.tokens_per_s),
             replica.prefill_tokens_per_s / unit.prefill_tokens_per_s,

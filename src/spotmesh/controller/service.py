@@ -52,6 +52,7 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
         providers = await create_providers(config)
         stack.push_async_callback(close_providers, providers)
         observer = Observer(config, store, providers, create_clock(), admin_token, credentials.cluster_token)
+        observer.get_wall_time = time.time
         peer_names = [peer_name for peer_name in config.controllers if peer_name != name]
         fetch_peer_statuses = functools.partial(fetch_controller_statuses, config, peer_names)
         candidate = Candidate(name, observer, store, random.SystemRandom(), fetch_peer_statuses)

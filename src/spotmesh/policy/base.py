@@ -6,6 +6,7 @@ from typing import Literal, Protocol
 
 import msgspec
 
+from spotmesh.policy.precedence import Guarantee
 from spotmesh.protocol.slots import Offering
 
 
@@ -20,9 +21,13 @@ class Replica(msgspec.Struct, gc=False):
     needs_replacement: bool = False
     """In a cordoned region, on an old revision or unhealthy: start a successor, then retire this one."""
     capacity: float = 1.0
-    """The share of its rated load that a ready replica can serve: below 1 while its engine is slow."""
+    """The share of its offering's rated load that it can serve: size_share, less what a slow engine lacks."""
     is_reclaim_likely: bool = False
     """With needs_replacement: its successor starts at once, however many others are loading."""
+    size_share: float = 1.0
+    """Below 1 if its own rated figures are lower than those that the configuration now has for offering."""
+    price_share: float = 1.0
+    """Of the price of offering. Below 1 if that stands in for a smaller type that has been removed."""
 
 
 class Demand(msgspec.Struct, frozen=True):
@@ -82,6 +87,10 @@ class Snapshot(msgspec.Struct, frozen=True):
     """None unless every router can use the endpoint, because headroom shrinks by its stream_count."""
     early_stream_count: float = 0.0
     """While demand is None, a rough estimate of its stream_count."""
+    wall_time: float | None = None
+    """The system clock, for schedules, if it may differ from `now`, which never steps."""
+    has_closing_reserved_slot: bool = False
+    """A machine in a reservation is draining or terminating, so a launch there will soon be possible."""
 
 
 class Launch(msgspec.Struct, frozen=True):
@@ -95,10 +104,7 @@ class Retire(msgspec.Struct, frozen=True):
 
     slot_id: str
     reason: str
-    frees_slot: bool = False
-    """The fleet is at max_replicas, and the floor needs this slot in a region that has no replica."""
-    may_leave_shortage: bool = False
-    """A limit of cost or of slots takes this replica, although the demand may need it. The floor does not."""
+    guarantee: Guarantee = Guarantee.TARGET
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -116,6 +122,10 @@ class Plan(msgspec.Struct, frozen=True):
     """The capacity of the fleet's mean machine, in the unit of needed_replicas."""
     spare_budget: float = math.inf
     """What max_hourly_cost leaves for the overflow endpoint, in on-demand replicas of the default type."""
+    target_units: float = math.inf
+    """The capacity for the demand and its headroom, as far as max_replicas and max_hourly_cost allow."""
+    claimed_slot_count: int = 0
+    """The machines that the policy keeps or launches, and one more if it waits for a slot."""
 
     @property
     def needed_machines(self) -> float:

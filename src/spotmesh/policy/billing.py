@@ -1,7 +1,7 @@
 """What a set of machines costs, by source of capacity and by machine type."""
 
 import statistics
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
 from spotmesh.config.service import FleetConfig
@@ -13,10 +13,10 @@ def summarize_supplies(
     config: FleetConfig,
     regions: Iterable[str],
     billed: Iterable[Offering],
-    ready: Iterable[Offering],
+    ready: Iterable[tuple[Offering, float]],
     get_price: Callable[[Offering], float],
 ) -> list[SupplyStatus]:
-    """`billed` and `ready` have one offering per machine of `regions`. Reservations are billed whole."""
+    """Both have one item per machine of `regions`, `ready` with its units. Reservations are billed whole."""
     costs: dict[tuple[str, str], float] = {}
     for region in regions:
         for reservation in config.regions[region].reservations:
@@ -27,11 +27,10 @@ def summarize_supplies(
         key = get_capacity_source(offering), offering.machine_type
         counts[key] += count
         costs[key] = costs.get(key, 0.0) + count * get_price(offering)
-    ready_counts = Counter((get_capacity_source(offering), offering.machine_type) for offering in ready)
-    return [
-        SupplyStatus(*key, counts[key], ready_counts[key] * config.get_capacity_units(key[1]), cost)
-        for key, cost in sorted(costs.items())
-    ]
+    ready_units: defaultdict[tuple[str, str], float] = defaultdict(float)
+    for offering, units in ready:
+        ready_units[get_capacity_source(offering), offering.machine_type] += units
+    return [SupplyStatus(*key, counts[key], ready_units[key], cost) for key, cost in sorted(costs.items())]
 
 
 def compute_on_demand_cost(

@@ -1,7 +1,7 @@
 """Keeps the fleet within max_hourly_cost. The floor is exempt, with its reserve for the loss of a cloud."""
 
 import math
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
@@ -9,7 +9,9 @@ from spotmesh.config.service import FleetConfig
 from spotmesh.policy.base import Launch, Overflow, Replica
 from spotmesh.policy.billing import compute_on_demand_cost
 from spotmesh.policy.draft import FleetDraft
-from spotmesh.policy.floor import Requirement, can_remove_replica
+from spotmesh.policy.floor import can_remove_replica
+from spotmesh.policy.precedence import Guarantee
+from spotmesh.policy.requirements import FleetRequirements
 from spotmesh.policy.topology import Topology
 
 OVERFLOW_STEP_COUNT = 20
@@ -30,7 +32,9 @@ def compute_spare_budget(
     probed = {topology.offerings[pool] for pool in refusing_pools}
     cost = config.reserved_hourly_cost
     cost += sum(
-        prices[item.offering] for item in replicas if item.state != "launching" or item.offering not in probed
+        item.price_share * prices[item.offering]
+        for item in replicas
+        if item.state != "launching" or item.offering not in probed
     )
     cost += sum(item.count * prices[item.offering] for item in launches if item.offering not in probed)
     unit_price = compute_on_demand_cost(replace(config, min_ready_replicas=0), 1, prices.__getitem__)
@@ -50,15 +54,13 @@ def is_budget_binding(draft: FleetDraft, pools: Iterable[int]) -> bool:
     return any(draft.is_selling(pool) and not draft.is_affordable(pool) for pool in pools)
 
 
-def retire_over_budget(
-    draft: FleetDraft, floor: Sequence[Requirement], base_floor: Sequence[Requirement], max_count: int
-) -> None:
+def retire_over_budget(draft: FleetDraft, requirements: FleetRequirements, max_count: int) -> None:
     """Retire fallback replicas, then those with the highest price per unit, until the ready ones fit.
 
     Loading replicas count once they are ready, so that a cheaper successor serves before its predecessor
-    stops. `base_floor` is what the next pass would launch base replicas for, whatever the budget.
+    stops.
     """
-    topology, held = draft.topology, draft.held
+    topology = draft.topology
     cost = sum(len(items) * price for items, price in zip(draft.ready_replicas, topology.prices, strict=True))
     if cost <= draft.budget:
         return
@@ -70,9 +72,8 @@ def retire_over_budget(
             and len(draft.retirements) < max_count
             and topology.prices[pool]
             and draft.ready_replicas[pool]
-            and can_remove_replica(floor, draft.ready.by_region, region)
-            and can_remove_replica(floor, held.by_region, region)
-            and (not topology.is_base[pool] or can_remove_replica(base_floor, held.base_by_region, region))
+            and can_remove_replica(requirements.floor, draft.ready.by_region, region)
+            and not requirements.is_needed_by_floor(draft, pool)
         ):
-            draft.retire_ready(pool, "the fleet costs more than max_hourly_cost", may_leave_shortage=True)
+            draft.retire_ready(pool, "the fleet costs more than max_hourly_cost", Guarantee.FLOOR)
             cost -= topology.prices[pool]

@@ -22,23 +22,24 @@ def get_max_cloud_size(config: FleetConfig, draft: FleetDraft, floor: Requiremen
     if floor.replica_count * cloud_count > config.max_replicas * (cloud_count - 1):
         # These clouds cannot hold the reserve, so those that refuse keep a slot in which to be tried again.
         spare_count = (config.max_replicas - 1) // cloud_count
-        cloud_count = len(
-            _list_clouds(draft, lambda pool: draft.is_available(pool) or draft.is_refusing(pool))
-        )
+        cloud_count = len(_list_clouds(draft, draft.may_sell))
     return max(spare_count, math.ceil(floor.replica_count / (cloud_count - 1)))
 
 
 def free_slots_for_reserve(
-    config: FleetConfig, draft: FleetDraft, floor: Sequence[Requirement], min_units: float, max_count: int
+    config: FleetConfig, draft: FleetDraft, kept: Sequence[Requirement], min_units: float, max_count: int
 ) -> None:
-    """In a full fleet without the reserve, retire replicas of the largest cloud that the demand can spare."""
+    """In a full fleet without the reserve, retire replicas of the largest cloud that the demand can spare.
+
+    `kept` starts with the floor, and has the requirements that take precedence over the reserve.
+    """
     topology, ready = draft.topology, draft.ready
     if ready.total < config.max_replicas or draft.retirements or draft.outdated_replicas:
         return
     sizes = count_by_cloud(topology, ready.by_region)
     largest = sizes.index(max(sizes))
-    deficit = floor[0].replica_count - (ready.total - sizes[largest])
-    max_size = get_max_cloud_size(config, draft, floor[0])
+    deficit = kept[0].replica_count - (ready.total - sizes[largest])
+    max_size = get_max_cloud_size(config, draft, kept[0])
     if deficit <= 0 or all(sizes[cloud] >= max_size for cloud in _list_clouds(draft, draft.is_available)):
         return
     excess_count = sizes[largest] - max_size
@@ -52,7 +53,7 @@ def free_slots_for_reserve(
             and len(draft.retirements) < min(deficit, excess_count, max_count)
             and draft.ready_replicas[pool]
             and ready.units - topology.units[pool] >= min_units
-            and can_remove_replica(floor[:1], ready.by_region, region)
+            and can_remove_replica(kept, ready.by_region, region)
         ):
             draft.retire_ready(pool, reason)
 

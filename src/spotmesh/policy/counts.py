@@ -40,24 +40,24 @@ class Counts:
             sum(self.units_by_region[region] for region in regions) / count if count > 0 else self.mean_units
         )
 
+    def add_cost(self, pool: int, cost: float) -> None:
+        self.cost += cost
+        if self._topology.is_base[pool]:
+            self.base_cost += cost
+
     def add_replicas(self, pool: int, count: int) -> None:
         topology = self._topology
-        region, units, cost = (
-            topology.region_by_pool[pool],
-            count * topology.units[pool],
-            count * topology.prices[pool],
-        )
+        region, units = topology.region_by_pool[pool], count * topology.units[pool]
         self.total += count
         self.by_pool[pool] += count
         self.by_region[region] += count
         self.units += units
         self.units_by_pool[pool] += units
         self.units_by_region[region] += units
-        self.cost += cost
+        self.add_cost(pool, count * topology.prices[pool])
         if topology.is_base[pool]:
             self.base_by_region[region] += count
             self.base_units += units
-            self.base_cost += cost
             self.firm_units += units * (pool >= topology.spot_pool_count)
         if pool < topology.spot_pool_count:
             self.spot_units += units

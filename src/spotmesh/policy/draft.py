@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator, Set
 
 from spotmesh.policy.base import Launch, Replica, Retire, Snapshot
 from spotmesh.policy.counts import Counts
+from spotmesh.policy.precedence import Guarantee
 from spotmesh.policy.topology import Topology
 
 LAUNCH_TIMEOUT_S = 60.0
@@ -37,7 +38,7 @@ class FleetDraft:
         self.outdated_replicas: list[tuple[int, Replica]] = []
         """Ready and in need of replacement. They count in `ready`, and beyond the surge in `held`."""
         self.missing_capacity = 0.0
-        """In units: what slow engines lack of their rated load, among the ready replicas in `held`."""
+        """In units: what the replicas in `held` lack of their pools' rated load, being slow or smaller."""
         self.unanswered_counts: Counter[int] = Counter()
         """By pool: the launches in `held`, of this pass or earlier ones, that no market has accepted yet."""
         self._refusing_pools = refusing_pools
@@ -70,10 +71,16 @@ class FleetDraft:
                 self.missing_capacity += (1 - replica.capacity) * topology.units[pool]
         self.ready = Counts(topology, ready_counts)
         self.held = Counts(topology, held_counts)
+        for pool, replica in self.outdated_replicas[self.surge :]:
+            self.held.add_cost(pool, (replica.price_share - 1) * topology.prices[pool])
 
     @property
     def has_unanswered_launches(self) -> bool:
         return bool(self.unanswered_counts)
+
+    @property
+    def has_free_slot(self) -> bool:
+        return self._launch_limit > 0
 
     def _group_replicas(self, replicas: Iterable[Replica]) -> None:
         pools, ready_replicas = self.topology.pool_by_offering, self.ready_replicas
@@ -100,6 +107,7 @@ class FleetDraft:
                 self.retirements.append(Retire(replica.slot_id, "needs replacement and is not serving yet"))
             elif replica.state == "loading":
                 self.starting_replicas.append((pool, replica))
+                self.missing_capacity += (1 - replica.size_share) * self.topology.units[pool]
             elif pool in self._refusing_pools:
                 probed_pools.add(pool)
                 self._probe_cost += self.topology.prices[pool]
@@ -158,6 +166,10 @@ class FleetDraft:
             and cost <= (1 + BUDGET_SURGE_SHARE) * self.budget
         )
 
+    def may_sell(self, pool: int) -> bool:
+        """Whether the pool could be called now, or after its backoff."""
+        return self.is_available(pool) or self.is_refusing(pool)
+
     def is_refusing(self, pool: int) -> bool:
         return pool in self._refusing_pools
 
@@ -202,14 +214,15 @@ class FleetDraft:
             elif self.launch_replica(pool, reason):
                 yield pool
 
-    def retire_ready(self, pool: int, reason: str, **flags: bool) -> None:
-        """`flags` are fields of Retire."""
-        self.retirements.append(Retire(self.ready_replicas[pool].pop().slot_id, reason, **flags))
+    def retire_ready(self, pool: int, reason: str, guarantee: Guarantee = Guarantee.TARGET) -> None:
+        self.retirements.append(Retire(self.ready_replicas[pool].pop().slot_id, reason, guarantee))
         self.ready.add_replicas(pool, -1)
         self.held.add_replicas(pool, -1)
 
-    def cancel_starting(self, pool: int, replica: Replica, reason: str, **flags: bool) -> None:
-        self.retirements.append(Retire(replica.slot_id, reason, **flags))
+    def cancel_starting(
+        self, pool: int, replica: Replica, reason: str, guarantee: Guarantee = Guarantee.TARGET
+    ) -> None:
+        self.retirements.append(Retire(replica.slot_id, reason, guarantee))
         self.starting_replicas.remove((pool, replica))
         self.held.add_replicas(pool, -1)
 

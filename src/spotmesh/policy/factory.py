@@ -5,10 +5,11 @@ from spotmesh.policy.base import Policy
 from spotmesh.policy.baselines import EvenSpreadPolicy, OnDemandPolicy
 from spotmesh.policy.risk import RiskPolicy
 from spotmesh.policy.spothedge import SpotHedgePolicy
+from spotmesh.policy.topology import can_buy_machines
 
 
 def create_policy(config: FleetConfig, seed: int) -> Policy:
-    if not any(region.get_machine_types() for region in config.regions.values()):
+    if not can_buy_machines(config):
         # Reservations are never reclaimed, so every policy would do the same.
         return OnDemandPolicy(config)
     match config.policy.name:

@@ -1,24 +1,27 @@
-"""Frees and keeps slots at max_replicas, for the regions that the floor lacks and for successors."""
+"""Frees and keeps slots at max_replicas, and in full reservations. See precedence.py."""
 
-from collections.abc import Callable, Sequence
+import math
+from collections.abc import Callable
 
 from spotmesh.config.service import FleetConfig
-from spotmesh.policy.base import Retire
+from spotmesh.policy.base import Replica, Retire, Snapshot
 from spotmesh.policy.draft import FleetDraft
-from spotmesh.policy.floor import Requirement, can_remove_replica
-from spotmesh.policy.topology import Topology
+from spotmesh.policy.floor import Requirement, can_remove_replica, count_by_cloud
+from spotmesh.policy.precedence import Guarantee
+from spotmesh.policy.requirements import FleetRequirements, may_be_met
+from spotmesh.policy.topology import Topology, can_buy_machines
 
 FULL_FLEET_DELAY_S = 5.0
 """A fleet frees slots for the floor once it has been full for this long. A refusal may free one sooner."""
 
 
 class SlotKeeper:
-    def __init__(self, config: FleetConfig, topology: Topology, floor: list[Requirement]) -> None:
+    def __init__(self, config: FleetConfig, topology: Topology, requirements: FleetRequirements) -> None:
         self._config = config
         self._topology = topology
-        self._floor = floor
+        self._requirements = requirements
+        self._floor = requirements.floor
         self._region_floor = self._floor[0]._replace(replica_count=0)
-        self._bare_floor = self._floor[0]._replace(replica_count=config.min_ready_replicas)
         self.reserves_region_slots = False
         """Slots were freed for the regions that the floor lacks, and stay free until those have replicas."""
         self._full_since: float | None = None
@@ -81,26 +84,124 @@ class SlotKeeper:
             ]
             if loading_replicas:
                 pool, replica = max(loading_replicas, key=lambda item: item[1].created_at)
-                draft.cancel_starting(pool, replica, reason, frees_slot=True)
+                draft.cancel_starting(pool, replica, reason, Guarantee.REGIONS)
             elif pools:
                 pool = max(pools, key=lambda pool: (counts[regions[pool]], self._topology.prices[pool]))
-                draft.retire_ready(pool, reason, frees_slot=True)
+                draft.retire_ready(pool, reason, Guarantee.REGIONS)
 
-    def free_slot_for_successor(self, draft: FleetDraft, all_requirements: Sequence[Requirement]) -> None:
-        """Continue a replacement at max_replicas when a requirement needs each of the outdated replicas."""
-        if not draft.outdated_replicas or draft.retirements or draft.ready.total < self._config.max_replicas:
+    def free_slot_for_successor(self, draft: FleetDraft, snapshot: Snapshot, demand_units: float) -> None:
+        """Continue a replacement for which max_replicas or a full reservation leaves no slot."""
+        if not draft.outdated_replicas or draft.retirements:
             return
-        reason, regions = "frees a slot at max_replicas for a successor", self._topology.region_by_pool
-        current = [(pool, items[-1]) for pool, items in enumerate(draft.ready_replicas) if items]
+        if draft.ready.total >= self._config.max_replicas:
+            reason, outdated = "frees a slot at max_replicas for a successor", draft.outdated_replicas
+            current = [(pool, items[-1]) for pool, items in enumerate(draft.ready_replicas) if items]
+        else:
+            reason, current = "frees a slot in its reservation for a successor", []
+            outdated = self._list_confined_replicas(draft, snapshot, demand_units)
+        regions = self._topology.region_by_pool
         for requirements, candidates in (
-            (all_requirements, draft.outdated_replicas),
+            (self._requirements.required, outdated),
             # A current replica's slot helps only if the successor can start beside an outdated replica.
-            (self._floor, draft.outdated_replicas + (current if self._list_blocked_regions(draft) else [])),
-            # max_replicas may leave no slot beyond the floor's slack and its reserve for the loss of a cloud.
-            ([self._bare_floor], draft.outdated_replicas + current),
+            (self._floor, outdated + (current if self._list_blocked_regions(draft) else [])),
+            # The limit may leave no slot beyond the floor's slack and its reserve for the loss of a cloud.
+            ([self._requirements.bare_floor], outdated + current),
         ):
             for pool, replica in candidates:
                 if can_remove_replica(requirements, draft.ready.by_region, regions[pool]):
-                    draft.retirements.append(Retire(replica.slot_id, reason))
+                    draft.retirements.append(Retire(replica.slot_id, reason, Guarantee.REMAINDER))
                     self.reserves_region_slots = True
                     return
+
+    def _list_confined_replicas(
+        self, draft: FleetDraft, snapshot: Snapshot, demand_units: float
+    ) -> list[tuple[int, Replica]]:
+        """Return the outdated replicas whose successors can start only on their own reserved machines.
+
+        The demand gives way only if no region has other machines, since a stockout will end.
+        """
+        topology = self._topology
+        if draft.starting_replicas or draft.has_unanswered_launches or snapshot.has_closing_reserved_slot:
+            return []
+        can_buy = can_buy_machines(self._config, snapshot.cordoned_regions)
+        spare_units = draft.ready.units - demand_units if can_buy else math.inf
+        return [
+            (pool, replica)
+            for pool, replica in draft.outdated_replicas
+            if pool in topology.reserved_counts
+            and replica.offering.region not in snapshot.cordoned_regions
+            and topology.units[pool] <= spare_units
+        ]
+
+    def free_slots_for_residents(self, draft: FleetDraft, max_count: int) -> None:
+        """In a full fleet, retire replicas outside a geography that lacks its share of the slots."""
+        if draft.ready.total < self._config.max_replicas or draft.retirements or draft.outdated_replicas:
+            return
+        requirements, regions = self._requirements, self._topology.region_by_pool
+        minimums, shares = requirements.resident_minimums, requirements.resident_shares
+        for kept, goals in (
+            ([*self._floor, *shares], shares),
+            ([requirements.bare_floor, *minimums], minimums),
+        ):
+            for goal in (item for item in goals if may_be_met(draft, item)):
+                is_selling = any(
+                    draft.is_selling(pool) for pool, region in enumerate(regions) if region in goal.regions
+                )
+                count = min(goal.get_deficit(draft.held.by_region), max_count if is_selling else 1)
+                for pool in sorted(range(len(regions)), key=self._topology.get_unit_price, reverse=True):
+                    while (
+                        len(draft.retirements) < count
+                        and draft.ready_replicas[pool]
+                        and can_remove_replica(kept, draft.ready.by_region, regions[pool])
+                        and (goals is minimums or not requirements.is_needed_by_floor(draft, pool))
+                    ):
+                        draft.retire_ready(
+                            pool, f"frees a slot at max_replicas for {goal.reason}", Guarantee.REMAINDER
+                        )
+                if draft.retirements:
+                    return
+
+    def retire_over_cap(self, draft: FleetDraft, max_count: int) -> bool:
+        """Shrink to a lowered max_replicas, and return whether that retires a replica.
+
+        `draft` does not count these retirements, so no other step may follow them.
+        """
+        topology, requirements = self._topology, self._requirements
+        loading = [item for item in draft.starting_replicas if item[1].state == "loading"]
+        ready = [(pool, item) for pool, items in enumerate(draft.ready_replicas) for item in items]
+        excess_count = len(loading) + len(draft.outdated_replicas) + len(ready) - self._config.max_replicas
+        if excess_count <= 0:
+            return False
+        # By the order of retirement among equals, and by pool.
+        candidates: dict[tuple[int, int], list[Replica]] = {}
+        counts, ready_counts = [0] * len(topology.regions), [0] * len(topology.regions)
+        for order, items in enumerate([loading, draft.outdated_replicas, ready]):
+            for pool, replica in items:
+                candidates.setdefault((order, pool), []).append(replica)
+                counts[topology.region_by_pool[pool]] += 1
+                ready_counts[topology.region_by_pool[pool]] += replica.state == "ready"
+        floor = [requirements.bare_floor]
+        tiers = [requirements.required, self._floor, floor + requirements.resident_minimums]
+
+        def get_rank(key: tuple[int, int]) -> tuple[list[bool], int, float, int, float]:
+            (order, pool), region = key, topology.region_by_pool[key[1]]
+            harms = [not can_remove_replica(tier, counts, region) for tier in reversed(tiers)]
+            cloud_size = count_by_cloud(topology, counts)[topology.cloud_by_region[region]]
+            return harms, order, topology.units[pool], -cloud_size, -topology.prices[pool]
+
+        def keeps_floor(key: tuple[int, int]) -> bool:
+            region = topology.region_by_pool[key[1]]
+            views = [counts, ready_counts] if candidates[key][-1].state == "ready" else [counts]
+            return all(can_remove_replica(floor, view, region) for view in views)
+
+        reason, initial_count = "the fleet exceeds max_replicas", len(draft.retirements)
+        for _ in range(min(excess_count, max_count)):
+            keys = [key for key, items in candidates.items() if items and keeps_floor(key)]
+            if not keys:
+                break
+            key = min(keys, key=get_rank)
+            replica, region = candidates[key].pop(), topology.region_by_pool[key[1]]
+            draft.retirements.append(Retire(replica.slot_id, reason, Guarantee.FLOOR))
+            counts[region] -= 1
+            ready_counts[region] -= replica.state == "ready"
+        return len(draft.retirements) > initial_count

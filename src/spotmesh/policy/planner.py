@@ -19,7 +19,7 @@ from spotmesh.policy.floor import (
 from spotmesh.policy.forecast import DemandForecaster, Forecast
 from spotmesh.policy.full_fleet import SlotKeeper
 from spotmesh.policy.prices import PriceTracker
-from spotmesh.policy.requirements import FleetRequirements, PoolChoice, meet_in_any_pool
+from spotmesh.policy.requirements import FleetRequirements, PoolChoice, may_be_met, meet_in_any_pool
 from spotmesh.policy.residency import Headroom, ResidentDemand
 from spotmesh.policy.retirements import MAX_RETIREMENTS_PER_STEP, RetirementSelector
 from spotmesh.policy.schedule import ScheduledDemand
@@ -72,9 +72,10 @@ class Planner(abc.ABC):
         """The units that max_replicas allows."""
         self._demand = 0.0
         """The larger of the forecast and the schedules."""
+        self._demand_source = "forecast"
         self._spare_budget = math.inf
         self._has_inherited_fleet: bool | None = None
-        self._slots = SlotKeeper(config, self._topology, self._floor)
+        self._slots = SlotKeeper(config, self._topology, self._requirements)
 
     def plan(self, snapshot: Snapshot) -> Plan:
         if self._has_inherited_fleet is None:
@@ -95,8 +96,9 @@ class Planner(abc.ABC):
         demand_forecast = self._forecaster.update_forecast(
             snapshot.now, snapshot.demand, snapshot.early_stream_count
         )
-        scheduled_replicas = self._schedule.get_replicas(snapshot.now)
+        scheduled_replicas = self._schedule.get_replicas(snapshot.wall_time or snapshot.now)
         self._demand = max(demand_forecast.replicas, scheduled_replicas)
+        self._demand_source = "scheduled" if 0 < self._demand == scheduled_replicas else "forecast"
         draft = FleetDraft(self._topology, snapshot, self._refusing_pools)
         # A slow replica counts as a whole one in `draft`, so what it lacks is added to the demand.
         forecast = demand_forecast._replace(replicas=self._demand + draft.missing_capacity)
@@ -114,20 +116,14 @@ class Planner(abc.ABC):
         draft.keep_slots_for(forecast.replicas + 3 * forecast.deviation)
         size = full_size = self._scale_out(draft, forecast)
         if draft.budget < math.inf:
-            size = self._fit_budget(draft, size, snapshot.is_paused)
-        if is_replacing:
-            self._retirements.retire_outdated(draft, size.target, snapshot.cordoned_regions)
-        # An inherited fleet was sized for a demand that this policy has not seen yet.
-        is_demand_known = self._forecaster.has_measurement or not self._has_inherited_fleet
-        if not snapshot.is_paused:
-            if is_demand_known:
-                self._scale_in(draft, size)
-                surge_count = self._config.max_replicas - get_rollout_size(self._config)
-                free_slots_for_reserve(self._config, draft, self._floor, size.target, surge_count)
-                if draft.ready.total >= self._config.max_replicas and size == full_size:
-                    free_slots_for_larger_machines(draft, self._floor, self._demand, surge_count)
-            self._slots.free_slot_for_successor(draft, self._requirements.required)
-            self._slots.free_slots_for_regions(draft)
+            if not snapshot.is_paused:
+                retire_over_budget(draft, self._requirements, MAX_RETIREMENTS_PER_STEP)
+            size = self._fit_budget(draft, size)
+        is_waiting = bool(draft.outdated_replicas) or draft.held.units < size.minimum
+        is_waiting |= any(may_be_met(draft, item) for item in self._requirements.required)
+        claimed_slot_count = draft.held.total + min(len(draft.outdated_replicas), draft.surge)
+        if not snapshot.is_paused and not self._slots.retire_over_cap(draft, MAX_RETIREMENTS_PER_STEP):
+            self._retire_replicas(draft, snapshot, size, size == full_size)
         target_count = max(math.ceil(size.target / draft.held.mean_units), self._floor_size)
         launches = draft.get_launches()
         self._spare_budget = compute_spare_budget(
@@ -142,7 +138,27 @@ class Planner(abc.ABC):
             math.ceil(full_size.target - size.target),
             draft.held.mean_units,
             self._spare_budget,
+            size.target - draft.missing_capacity,
+            claimed_slot_count + (is_waiting and not draft.has_free_slot),
         )
+
+    def _retire_replicas(
+        self, draft: FleetDraft, snapshot: Snapshot, size: FleetSize, is_affordable: bool
+    ) -> None:
+        config, requirements = self._config, self._requirements
+        surge_count = config.max_replicas - get_rollout_size(config)
+        if draft.outdated_replicas:
+            self._retirements.retire_outdated(draft, size.target, snapshot.cordoned_regions)
+        # An inherited fleet was sized for a demand that this policy has not seen yet.
+        if self._forecaster.has_measurement or not self._has_inherited_fleet:
+            self._scale_in(draft, size)
+            kept = [self._floor[0], *requirements.resident_minimums]
+            free_slots_for_reserve(config, draft, kept, size.target, surge_count)
+            self._slots.free_slots_for_residents(draft, surge_count)
+            if draft.ready.total >= config.max_replicas and is_affordable:
+                free_slots_for_larger_machines(draft, requirements, self._demand, surge_count)
+        self._slots.free_slot_for_successor(draft, snapshot, self._demand + draft.missing_capacity)
+        self._slots.free_slots_for_regions(draft)
 
     def export_state(self) -> bytes:
         return msgspec.json.encode(self._get_state())
@@ -213,23 +229,19 @@ class Planner(abc.ABC):
     def _meet_requirements(self, draft: FleetDraft, forecast: Forecast) -> None:
         pools = PoolChoice(self._base_pools, self._fallback_pools, self._get_rank(draft))
         self._slots.use_reserved_slots(draft, partial(meet_in_any_pool, pools))
+        required, self._requirements.resident_shares, preferred = self._resident_demand.build_requirements(
+            forecast, draft.held, partial(self._get_resident_headroom, draft)
+        )
+        self._requirements.required = self._requirements.required + required
+        self._requirements.launch_missing(draft, pools, forecast.replicas, preferred)
         # Reservations also take over the demand that other replicas already serve.
         missing_units = math.ceil(self._demand) - draft.held.reserved_units
         draft.launch_capacity(
             missing_units, self._topology.reserved_counts, pools.rank, "the reservation is paid for"
         )
-        required, preferred = self._resident_demand.build_requirements(
-            forecast, draft.held, partial(self._get_resident_headroom, draft)
-        )
-        self._requirements.required = self._requirements.required + required
-        self._requirements.launch_missing(draft, pools, forecast.replicas, preferred)
 
-    def _fit_budget(self, draft: FleetDraft, size: FleetSize, is_paused: bool) -> FleetSize:
+    def _fit_budget(self, draft: FleetDraft, size: FleetSize) -> FleetSize:
         """Return `size`, less what the budget withholds. Otherwise no replica could ever be replaced."""
-        if not is_paused:
-            retire_over_budget(
-                draft, self._floor, self._floor + self._requirements.balance, MAX_RETIREMENTS_PER_STEP
-            )
         units = draft.held.units
         if units < size.minimum and is_budget_binding(draft, [*self._base_pools, *self._fallback_pools]):
             return FleetSize(units, units)

@@ -38,6 +38,7 @@ class ResidentDemand:
         """As in Demand.resident_shares, but smoothed."""
         self._geographies = [region.geography for region in config.regions.values()]
         self._load_time_s = config.max_load_time_s
+        self._max_replicas = config.max_replicas
         self._observed_at: float | None = None
 
     def observe_shares(self, now: float, shares: Mapping[str, float], total_units: float) -> None:
@@ -53,10 +54,12 @@ class ResidentDemand:
 
     def build_requirements(
         self, forecast: Forecast, held: Counts, compute_headroom: HeadroomFunction
-    ) -> tuple[list[Requirement], list[Requirement]]:
-        """Return what any capacity type must meet, and what the base pools should."""
+    ) -> tuple[list[Requirement], list[Requirement], list[Requirement]]:
+        """Return what any capacity type must meet, the part that fits its share of max_replicas, and what the
+        base pools should meet.
+        """
         regions_by_name = {name: self._list_regions(name) for name in sorted(self.shares)}
-        required, preferred = [], []
+        required, shares, preferred = [], [], []
         for name, regions in regions_by_name.items():
             # The demand of a narrower limit uses these regions too.
             share = min(
@@ -70,12 +73,14 @@ class ResidentDemand:
             )
             reason = f"residency: demand of {units:.1f} replicas must stay in {name}"
             mean_units = held.get_mean_units(regions)
-            required.append(
-                Requirement(regions, max(math.ceil((units + headroom.fallback) / mean_units), 1), 0, reason)
+            count = max(math.ceil((units + headroom.fallback) / mean_units), 1)
+            required.append(Requirement(regions, count, 0, reason))
+            shares.append(
+                Requirement(regions, min(count, max(int(share * self._max_replicas), 1)), 0, reason)
             )
             count = max(math.ceil((units + headroom.base) / mean_units), MIN_REPLICAS)
             preferred.append(Requirement(regions, count, 0, f"{reason}, plus headroom of {headroom.base:g}"))
-        return required, preferred
+        return required, shares, preferred
 
     def _list_regions(self, name: str) -> frozenset[int]:
         geographies = name.split(",")

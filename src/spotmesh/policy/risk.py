@@ -189,12 +189,11 @@ class RiskPolicy(Planner):
     def _scale_out(self, draft: FleetDraft, forecast: Forecast) -> FleetSize:
         held, rank, needed = draft.held, self._get_rank(draft), forecast.replicas
         self._launch_canaries(draft, needed)
-        source = "scheduled" if 0 < self._demand == self._schedule.get_replicas(draft.now) else "forecast"
         # Headroom depends on the placement, and the placement on the headroom.
         for _ in range(MAX_SIZING_ROUNDS):
             headroom = self._sizer.headroom
             target = min(math.ceil(needed) + headroom, self._max_size)
-            reason = f"{source} demand of {needed:.1f} replicas, plus headroom of {headroom}"
+            reason = f"{self._demand_source} demand of {needed:.1f} replicas, plus headroom of {headroom}"
             if draft.now - self._preempted_at < WAVE_GAP_S:
                 reason += ", after preemptions"
             elif draft.outdated_replicas:

@@ -1,10 +1,11 @@
 """Chooses among machine sizes where a limit counts machines, as the floor and max_replicas do."""
 
 import math
-from collections.abc import Sequence
 
 from spotmesh.policy.draft import FleetDraft
-from spotmesh.policy.floor import Requirement, can_remove_replica
+from spotmesh.policy.floor import can_remove_replica
+from spotmesh.policy.precedence import Guarantee
+from spotmesh.policy.requirements import FleetRequirements
 from spotmesh.policy.topology import Topology
 
 SCARCE_SLOT_SHARE = 0.6
@@ -42,7 +43,7 @@ class SizePreference:
 
 
 def free_slots_for_larger_machines(
-    draft: FleetDraft, floor: Sequence[Requirement], demand_units: float, max_count: int
+    draft: FleetDraft, requirements: FleetRequirements, demand_units: float, max_count: int
 ) -> None:
     """In a full fleet that lacks capacity, retire the smallest machines if larger ones are on sale."""
     topology, missing_units = draft.topology, demand_units - draft.ready.units
@@ -57,9 +58,8 @@ def free_slots_for_larger_machines(
             and len(draft.retirements) < max_count
             and draft.ready_replicas[pool]
             and pool not in topology.reserved_counts
-            and can_remove_replica(floor, draft.ready.by_region, topology.region_by_pool[pool])
+            and can_remove_replica(requirements.floor, draft.ready.by_region, topology.region_by_pool[pool])
+            and requirements.can_release(draft, pool)
         ):
-            draft.retire_ready(
-                pool, "frees a slot at max_replicas for a larger machine", may_leave_shortage=True
-            )
+            draft.retire_ready(pool, "frees a slot at max_replicas for a larger machine", Guarantee.FLOOR)
             missing_units -= largest_units - units

@@ -1,6 +1,7 @@
 """Integer indexes for offerings, regions and clouds, so that a planning pass works on flat lists."""
 
 import math
+from collections.abc import Container
 
 from spotmesh.config.service import FleetConfig
 from spotmesh.protocol.slots import CAPACITY_TYPES, Offering
@@ -23,6 +24,13 @@ def list_offerings(config: FleetConfig) -> list[Offering]:
         for name, region in config.regions.items()
         for item in region.reservations
     ]
+
+
+def can_buy_machines(config: FleetConfig, cordoned_regions: Container[str] = ()) -> bool:
+    """Whether a region sells machines beyond its reservations."""
+    return any(
+        item.get_machine_types() for name, item in config.regions.items() if name not in cordoned_regions
+    )
 
 
 def get_configured_price(config: FleetConfig, offering: Offering) -> float:

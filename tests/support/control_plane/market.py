@@ -3,6 +3,8 @@
 import math
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from spotmesh.protocol.control import AgentReport, MachineIdentity
 from spotmesh.providers.base import (
     InsufficientCapacityError,
@@ -36,6 +38,8 @@ class FakeMachine:
     is_draining: bool = False
     is_silent: bool = False
     rated_streams: int | None = None
+    rated_figures: object = None
+    """A ReplicaConfig. Without one, the agent reports only rated_streams, as 0.4.0 does."""
     router_link_count: int | None = None
     settings_backup: object = None
     slot_credential: str = ""
@@ -52,7 +56,8 @@ class FakeMachine:
     def build_report(self, now):
         remaining_s = None if self.notice_deadline is None else self.notice_deadline - now
         address = f"{self.identity.machine_id}:1"
-        return AgentReport(
+        names = ("rated_streams", "tokens_per_s", "prefill_tokens_per_s") if self.rated_figures else ()
+        report = AgentReport(
             self.identity,
             address,
             self.get_state(now),
@@ -67,6 +72,7 @@ class FakeMachine:
             settings_backup=self.settings_backup,
             slot_credential=self.slot_credential,
         )
+        return replace(report, **{name: getattr(self.rated_figures, name) for name in names})
 
 
 class AgentConnection:
@@ -132,7 +138,7 @@ class FakeMarket:
             running = [
                 item for item in self.machines if item.is_running and item.identity.offering == offering
             ]
-            if len(running) >= self.capacity[offering.capacity_type]:
+            if len(running) >= self._get_capacity(offering):
                 self.launch_calls.append((now, offering, "refused"))
                 raise InsufficientCapacityError("no capacity")
             self._machines_by_token[slot_id] = self.create_machine(slot_id, offering, revision)
@@ -142,6 +148,11 @@ class FakeMarket:
         self.launch_calls.append((now, offering, "launched"))
         machine = self._machines_by_token[slot_id]
         return Machine(machine.identity, machine.launched_at, not machine.is_running)
+
+    def _get_capacity(self, offering):
+        region = self._world.config.regions.get(self._region)
+        counts = {item.reservation_id: item.replica_count for item in region.reservations} if region else {}
+        return min(self.capacity[offering.capacity_type], counts.get(offering.reservation_id, math.inf))
 
     def create_machine(self, slot_id, offering, revision):
         world = self._world

@@ -88,7 +88,11 @@ def collect_metrics(
         "Machines that are billed.",
         ("region", "capacity_type"),
         {(name, "spot"): region.spot_replicas for name, region in regions}
-        | {(name, "on-demand"): region.on_demand_replicas for name, region in regions},
+        | {
+            (name, "on-demand"): region.on_demand_replicas - region.reserved_replicas
+            for name, region in regions
+        }
+        | {(name, "reserved"): region.reserved_replicas for name, region in regions},
     )
     yield _create_gauge_family(
         "impaired_replicas",

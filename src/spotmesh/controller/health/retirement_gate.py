@@ -2,7 +2,8 @@
 
 A policy counts every replica that may be serving, which is too weak a reason to give one up. Here the demand
 and the floor must be met by replicas that serve no later than the removed one: for a ready replica, by
-verified ones. The policy repeats a rejected retirement in a later pass.
+verified ones. Each retirement says how much of that it guarantees.
+The policy repeats a rejected retirement in a later pass.
 """
 
 import math
@@ -20,10 +21,13 @@ from spotmesh.policy.floor import (
     get_shortfalls,
 )
 from spotmesh.policy.forecast import MAX_DECLINE_PER_TIMESCALE, MIN_TIMESCALE_S
+from spotmesh.policy.precedence import Guarantee
 from spotmesh.policy.retirements import MAX_CANCEL_DELAY_S
 from spotmesh.policy.topology import Topology
 from spotmesh.protocol.slots import SlotRecord
 
+CAPACITY_TOLERANCE = 1e-9
+"""Covers the rounding of Replica.size_share."""
 TRAFFIC_RETENTION_S = 30.0
 """The service counts as idle after this long without a request or a stream."""
 
@@ -68,36 +72,54 @@ class RetirementGate:
         durable = [item for item in snapshot.replicas if item.notice_deadline is None]
         counted = {item.slot_id: item for item in durable if self._is_alive(records.get(item.slot_id), now)}
         verified_ids = {key for key in verified_ids if routability.is_routable(records[key], now)}
-        units, retired_ids = self._get_needed_units(plan, durable), {item.slot_id for item in retirements}
+        units, retired_ids = (
+            min(math.ceil(plan.needed_replicas), plan.target_units),
+            {item.slot_id for item in retirements},
+        )
         goals = [floor._replace(replica_count=plan.target_replicas), *self._reserves]
         # The policy may accept a shortfall, as after a cordon, but not one that unverified replicas hide.
         planned = [item for item in durable if item.state == "ready" and item.slot_id not in retired_ids]
         planned_shortfalls = [Shortfall(), *get_shortfalls(goals, self._count_by_region(planned))]
+        units_by_guarantee = {
+            Guarantee.REMAINDER: min(units, self._sum_units(planned)),
+            Guarantee.TARGET: units,
+        }
+        verified = {key: item for key, item in counted.items() if key in verified_ids}
+        verified_counts, verified_units = (
+            self._count_by_region(verified.values()),
+            self._sum_units(verified.values()),
+        )
         for slot_id, retirement in {item.slot_id: item for item in retirements}.items():
-            record, others = records[slot_id], [item for key, item in counted.items() if key != slot_id]
-            if record.state == "loading":
-                is_safe = record.notice_deadline is not None or retirement.frees_slot
-                is_safe = is_safe or self._can_cancel_load(record, others, units, floor)
-            elif self._is_alive(record, now) and routability.are_routers_current(now):
-                others = [item for item in others if item.slot_id in verified_ids]
-                counts, region = self._count_by_region([record, *others]), self._get_region_index(record)
-                shortfalls = planned_shortfalls if slot_id in counted else None
-                if retirement.frees_slot:
-                    is_safe = counts[region] > 1 and floor.get_shortfall(counts).region_count > 0
-                elif retirement.may_leave_shortage:
-                    is_safe = can_remove_replica([self._floor], counts, region)
-                else:
-                    is_safe = self._sum_units(others) >= units
-                    is_safe = is_safe and can_remove_replica([floor, *goals], counts, region, shortfalls)
+            record, guarantee = records[slot_id], retirement.guarantee
+            region, own_units = self._get_region_index(record), 0.0
+            counts = verified_counts.copy()
+            if slot_id in verified:
+                own_units = self._sum_units([verified[slot_id]])
             else:
+                counts[region] += 1
+            if record.state == "loading":
+                is_safe = record.notice_deadline is not None or guarantee <= Guarantee.FLOOR
+                others = (item for key, item in counted.items() if key != slot_id)
+                is_safe = is_safe or self._can_cancel_load(record, list(others), units, floor)
+            elif not (self._is_alive(record, now) and routability.are_routers_current(now)):
                 is_safe = False  # An agent that does not report cannot be drained, and may be serving.
+            elif guarantee is Guarantee.REGIONS:
+                is_safe = counts[region] > 1 and floor.get_shortfall(counts).region_count > 0
+            elif guarantee <= Guarantee.FLOOR:
+                is_safe = guarantee is Guarantee.NONE or can_remove_replica([self._floor], counts, region)
+            else:
+                shortfalls = planned_shortfalls if slot_id in counted else None
+                is_safe = verified_units - own_units >= units_by_guarantee[guarantee] - CAPACITY_TOLERANCE
+                is_safe = is_safe and can_remove_replica([floor, *goals], counts, region, shortfalls)
             if is_safe:
                 selected.append(retirement)
                 counted.pop(slot_id, None)
+                verified_counts[region] -= slot_id in verified
+                verified_units -= own_units
         return selected
 
     def _can_cancel_load(
-        self, record: SlotRecord, others: list[Replica], units: int, floor: Requirement
+        self, record: SlotRecord, others: list[Replica], units: float, floor: Requirement
     ) -> bool:
         """The floor may not wait for a replica that started later, and the demand only MAX_CANCEL_DELAY_S."""
         for_floor, for_demand = (
@@ -110,14 +132,6 @@ class RetirementGate:
         )
         counts, region = self._count_by_region([record, *for_floor]), self._get_region_index(record)
         return self._sum_units(for_demand) >= units and can_remove_replica([floor], counts, region)
-
-    def _get_needed_units(self, plan: Plan, durable: list[Replica]) -> int:
-        units = min(math.ceil(plan.needed_replicas), math.floor(plan.target_replicas * plan.mean_units))
-        if any(item.needs_replacement for item in durable):
-            # A successor needs a slot, even if the demand could use them all.
-            max_units = self._observer.config.max_replicas * plan.mean_units
-            return min(units, math.floor(max_units - self._topology.max_units))
-        return units
 
     def _update_min_count(self, snapshot: Snapshot) -> int:
         """Bound the decline of an inherited fleet, because the forecast that sized it may have been lost."""
@@ -150,7 +164,8 @@ class RetirementGate:
         return self._topology.region_names.index(record.offering.region)
 
     def _sum_units(self, replicas: Iterable[Replica]) -> float:
-        return sum(self._topology.units[self._topology.pool_by_offering[item.offering]] for item in replicas)
+        units, pools = self._topology.units, self._topology.pool_by_offering
+        return sum(item.size_share * units[pools[item.offering]] for item in replicas)
 
     def _count_by_region(self, replicas: Iterable[Replica | SlotRecord]) -> list[int]:
         counts = Counter(item.offering.region for item in replicas)

@@ -10,7 +10,7 @@ from spotmesh.controller.leader.floor_counts import (
     get_floor_deficit,
     get_region_deficit,
 )
-from spotmesh.controller.leader.slot_limit import SlotLimit
+from spotmesh.controller.leader.slot_limit import SlotLimit, count_free_reserved_slots
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.state.table import SlotTable
 from spotmesh.policy.base import Launch, Plan, Snapshot
@@ -74,8 +74,10 @@ class LaunchDispatcher:
             free_count -= not has_shortage
         remaining_count = min(snapshot.launch_limit, free_count)
         closed_offerings = set(snapshot.unavailable_offerings)
+        free_counts = count_free_reserved_slots(self._config, self._table.records.values())
         for launch in plan.launches:
-            offering, count = launch.offering, min(launch.count, remaining_count)
+            offering = launch.offering
+            count = min(launch.count, remaining_count, free_counts.get(offering, launch.count))
             if count <= 0 or offering in closed_offerings:
                 continue
             if offering.region in restrictions.probed_regions:
@@ -85,6 +87,8 @@ class LaunchDispatcher:
                 closed_offerings.add(offering)
                 count = 1
             remaining_count -= count
+            if offering in free_counts:
+                free_counts[offering] -= count
             self._launcher.launch_replicas(Launch(offering, count, launch.reason), self.launch_revision)
 
     def _launch_fallback_revision(self, snapshot: Snapshot, reachable_regions: set[str]) -> None:

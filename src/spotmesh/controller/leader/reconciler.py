@@ -14,6 +14,7 @@ from spotmesh.controller.leader.floor_counts import count_durable_replicas, get_
 from spotmesh.controller.leader.launches import LaunchDispatcher
 from spotmesh.controller.leader.slot_limit import SlotLimit
 from spotmesh.controller.leader.snapshot import PassInputs, SnapshotBuilder
+from spotmesh.controller.leader.stalls import StallDetector
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.observation.outages import OutageHistory
 from spotmesh.controller.state.table import SlotTable
@@ -55,6 +56,7 @@ class Reconciler:
         self._canary = CanaryFleet(observer, boot_failures, launcher)
         self._removals = RemovalSelector(observer)
         self._sizing_log = SizingLog()
+        self._stalls = StallDetector(observer.config)
         table.records = {
             slot_id: observer.record_times.convert_times(record) for slot_id, record in table.records.items()
         }
@@ -66,6 +68,7 @@ class Reconciler:
             *self._removals.gate.list_warnings(self._table.records.values(), self._observer.get_time()),
             *self._list_budget_warnings(),
             *self._canary.warnings,
+            *self._stalls.warnings,
             *list(self._terminator.errors.values())[:1],
         ]
 
@@ -101,6 +104,7 @@ class Reconciler:
                 self._tear_down_slot(record, record.slot_id in assessment.unavailable_ids, now)
         if is_teardown:
             self._events.clear()
+            self._stalls.warnings = []
             self._boot_failures.fallback_revision = None
             self.plan = Plan([], [], 0.0, 0)
         elif self._observer.has_inventory():
@@ -133,6 +137,7 @@ class Reconciler:
             plan, snapshot, self.snapshots.unplanned_replicas, records, offerings
         )
         shortage = self._measure_slot_shortage(snapshot, plan, reachable_regions)
+        self._stalls.update_warnings(snapshot, plan, records.values())
         for removal in removals.select_removals(
             assessment, snapshot, plan, shortage, records, working.verified_slot_ids, revision
         ):
@@ -145,7 +150,7 @@ class Reconciler:
     def _list_canary_offerings(
         self, snapshot: Snapshot, restrictions: Restrictions, working_regions: set[str]
     ) -> set[Offering]:
-        """Reservations, and the probes of doubtful offerings, are for the policy's fleet."""
+        """The probes of doubtful offerings are for the policy's fleet."""
         if self._observer.mirror.settings.canary is None:
             return set()
         doubtful_offerings = self.snapshots.suspect_offerings | restrictions.probed_offerings
@@ -153,9 +158,7 @@ class Reconciler:
         return {
             item
             for item in self.snapshots.offerings - snapshot.unavailable_offerings - doubtful_offerings
-            if item.region in regions
-            and not item.reservation_id
-            and (self._policy.uses_spot or item.capacity_type != "spot")
+            if item.region in regions and (self._policy.uses_spot or item.capacity_type != "spot")
         }
 
     def _measure_slot_shortage(

@@ -1,14 +1,30 @@
 """How many more machines max_replicas allows, including the launches that a lost store hides. No I/O."""
 
-from collections.abc import Set
+from collections.abc import Iterable, Set
 
+from spotmesh.config.service import FleetConfig
 from spotmesh.controller.actuation.sweep import Sweeper
 from spotmesh.controller.health.boot_failures import has_never_loaded
 from spotmesh.controller.observation.markets import LISTING_INTERVAL_S, MAX_LISTING_DELAY_S
 from spotmesh.controller.observation.observer import Observer
 from spotmesh.controller.state.table import SlotTable
 from spotmesh.policy.base import Plan, Replica
-from spotmesh.protocol.slots import Offering
+from spotmesh.protocol.slots import Offering, SlotRecord
+
+
+def count_free_reserved_slots(
+    config: FleetConfig, records: Iterable[SlotRecord | Replica]
+) -> dict[Offering, int]:
+    """Return, for each reservation, how many more machines fit beside `records`."""
+    counts = {
+        Offering(name, item.zone, "on-demand", item.machine_type, item.reservation_id): item.replica_count
+        for name, region in config.regions.items()
+        for item in region.reservations
+    }
+    for record in records if counts else ():
+        if record.offering in counts:
+            counts[record.offering] -= 1
+    return counts
 
 
 class SlotLimit:

@@ -7,13 +7,14 @@ from spotmesh.controller.actuation.launcher import Launcher
 from spotmesh.controller.health.boot_failures import BootFailures, Restrictions, has_never_loaded
 from spotmesh.controller.health.model import Assessment
 from spotmesh.controller.leader.floor_counts import count_durable_replicas, get_floor_deficit
-from spotmesh.controller.leader.slot_limit import SlotLimit
+from spotmesh.controller.leader.slot_limit import SlotLimit, count_free_reserved_slots
 from spotmesh.controller.leader.suspect_domains import (
     close_probed_regions,
     list_suspect_offerings,
     restrict_suspect_offerings,
 )
 from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.state.lifecycle import ACTIVE_STATES
 from spotmesh.controller.state.table import SlotTable
 from spotmesh.policy.base import MarketEvent, Plan, Replica, Snapshot
 from spotmesh.policy.topology import list_offerings
@@ -60,6 +61,9 @@ class SnapshotBuilder:
         self._launcher = launcher
         self._slot_limit = slot_limit
         self._uses_spot = uses_spot
+        self._units_by_offering = {
+            item: observer.config.get_capacity_units(item.machine_type) for item in self.offerings
+        }
 
     def build_snapshot(self, inputs: PassInputs, events: list[MarketEvent]) -> tuple[Snapshot, Restrictions]:
         observer, settings, now = self._observer, self._observer.mirror.settings, inputs.now
@@ -79,8 +83,18 @@ class SnapshotBuilder:
         launch_limit = max(self._slot_limit.count_free_slots(now) - len(lost_launches), 0)
         if self._slot_limit.has_unknown_launches(inputs.previous_plan, now) or settings.mode != "running":
             launch_limit = 0
+        # A canary's replica leaves a reservation once the policy launches there, so it closes none.
+        occupants = [
+            record
+            for record in self._table.records.values()
+            if record.offering.reservation_id
+            and (record.revision not in inputs.unplanned_revisions or record.state not in ACTIVE_STATES)
+        ]
+        free_counts = count_free_reserved_slots(self._config, occupants)
+        usable_offerings -= {offering for offering, count in free_counts.items() if count <= 0}
         snapshot = Snapshot(
             now=now,
+            wall_time=observer.get_wall_time(),
             replicas=replicas + lost_launches,
             demand=observer.estimator.demand,
             early_stream_count=observer.estimator.early_stream_count,
@@ -89,6 +103,10 @@ class SnapshotBuilder:
             launch_limit=min(launch_limit, restrictions.launch_limit),
             is_paused=settings.mode != "running",
             cordoned_regions=settings.cordoned_regions,
+            has_closing_reserved_slot=any(
+                record.state not in ACTIVE_STATES and record.offering.region in usable_regions
+                for record in occupants
+            ),
             overflow=observer.overflow.get_overflow(),
             prices={
                 key: price for feed in observer.price_feeds.values() for key, price in feed.prices.items()
@@ -197,6 +215,12 @@ class SnapshotBuilder:
         )
         if offering not in self.offerings:
             replica.offering, replica.needs_replacement = self._find_similar_offering(offering), True
+        if agent := self._observer.registry.get_agent(record):
+            configured_units = self._units_by_offering[replica.offering]
+            replica.size_share = min(self._observer.get_capacity_units(agent.report) / configured_units, 1.0)
+            replica.capacity *= replica.size_share
+            if replica.offering.machine_type != offering.machine_type:
+                replica.price_share = replica.size_share
         return replica
 
     def _find_similar_offering(self, offering: Offering) -> Offering:

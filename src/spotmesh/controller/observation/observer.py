@@ -6,7 +6,9 @@ import statistics
 from collections import Counter
 from collections.abc import Callable, Mapping
 
-from spotmesh.config.service import ServiceConfig
+from msgspec.structs import replace
+
+from spotmesh.config.service import ReplicaConfig, ServiceConfig
 from spotmesh.controller.demand.estimator import WINDOW_S, DemandEstimator, compute_stream_slowdown
 from spotmesh.controller.observation.agents import AgentConnection, AgentRegistry
 from spotmesh.controller.observation.authentication import ReportAuthenticator
@@ -37,6 +39,10 @@ CLOSED_SLOT_RETENTION_S = 35.0
 """Longer than a listing lags, and short enough to adopt a machine whose record was deleted by mistake."""
 
 
+def _select_figure(reported: float | None, configured: float) -> float:
+    return reported if reported is not None and 0 < reported < math.inf else configured
+
+
 class Observer:
     def __init__(
         self,
@@ -49,6 +55,8 @@ class Observer:
     ) -> None:
         self.config = config
         self.get_time = get_time
+        self.get_wall_time = get_time
+        """The system clock, which may step."""
         self.started_at = self._observing_since = self._updated_at = get_time()
         self.changed = asyncio.Event()
         """Set by every observation that the leader should act on before its next periodic pass."""
@@ -159,7 +167,12 @@ class Observer:
     def count_ready_replicas(self) -> Counter[str]:
         """Count by region those that routers can use. The count needs neither the store nor a market."""
         identities = (report.identity for report in self._list_ready_reports())
-        return Counter(item.offering.region for item in identities if not self.is_unreachable(item))
+        return Counter(item.offering.region for item in identities if self.is_usable(item))
+
+    def is_usable(self, replica: MachineIdentity | SlotRecord) -> bool:
+        """Whether routers send new requests to a ready replica."""
+        is_withdrawn = replica.revision in self.mirror.settings.withdrawn_revisions
+        return not is_withdrawn and not self.is_unreachable(replica)
 
     def is_unreachable(self, replica: MachineIdentity | SlotRecord) -> bool:
         """Whether no router reaches a ready replica, although agents in its zone report."""
@@ -169,6 +182,19 @@ class Observer:
         """Whether a rollout or a cordon is to replace it."""
         is_old = record.revision != self.revision and not self.is_canary(record)
         return is_old or record.offering.region in self.mirror.settings.cordoned_regions
+
+    def get_rated_figures(self, report: AgentReport) -> ReplicaConfig:
+        """An agent keeps the figures with which it started. One of 0.4.0 reports only rated_streams."""
+        configured = self.config.get_replica_config(report.identity.offering.machine_type)
+        return replace(
+            configured,
+            rated_streams=_select_figure(report.rated_streams, configured.rated_streams),
+            tokens_per_s=_select_figure(report.tokens_per_s, configured.tokens_per_s),
+            prefill_tokens_per_s=_select_figure(report.prefill_tokens_per_s, configured.prefill_tokens_per_s),
+        )
+
+    def get_capacity_units(self, report: AgentReport) -> float:
+        return self.config.convert_to_units(self.get_rated_figures(report))
 
     def is_canary(self, record: SlotRecord) -> bool:
         canary = self.mirror.settings.canary
@@ -213,10 +239,10 @@ class Observer:
         window_start, config, loads, rated_counts = self.get_time() - WINDOW_S, self.config, [], []
         for agent in self.registry.agents.values():
             if agent.report.state == "ready" and not agent.is_hung and agent.reported_at >= window_start:
-                replica = config.get_replica_config(agent.report.identity.offering.machine_type)
+                replica = self.get_rated_figures(agent.report)
                 speed = agent.capacity * replica.tokens_per_s / config.replica.tokens_per_s
                 loads.append((agent.report.stream_count, speed))
-                rated_counts.append(agent.report.rated_streams or replica.rated_streams)
+                rated_counts.append(replica.rated_streams)
         return compute_stream_slowdown(loads, statistics.fmean(rated_counts or [1]))
 
     def _count_open_requests(self) -> tuple[int, bool]:

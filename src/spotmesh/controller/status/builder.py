@@ -42,8 +42,8 @@ def build_status(
     now, demand = observer.get_time(), observer.estimator.demand
     capacities: defaultdict[str, float] = defaultdict(float)
     for agent in observer.registry.agents.values():
-        if agent.is_ready(now) and not observer.is_unreachable(identity := agent.report.identity):
-            units = agent.capacity * config.get_capacity_units(identity.offering.machine_type)
+        if agent.is_ready(now) and observer.is_usable(identity := agent.report.identity):
+            units = agent.capacity * observer.get_capacity_units(agent.report)
             capacities[identity.offering.region] += units * config.replica.rated_streams
     traffic = msgspec.structs.replace(
         observer.routers.build_service_traffic(now),

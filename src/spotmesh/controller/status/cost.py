@@ -17,11 +17,11 @@ def list_supplies(
     now = observer.get_time()
     billed = [record for record in records if record.machine_id and record.offering.region in regions]
     ready = [
-        record.offering
+        (record.offering, observer.get_capacity_units(agent.report))
         for record in billed
         if (agent := observer.registry.get_agent(record))
         and agent.is_ready(now)
-        and not observer.is_unreachable(record)
+        and observer.is_usable(record)
     ]
     offerings = [record.offering for record in billed]
     return summarize_supplies(observer.config, regions, offerings, ready, partial(_get_price, observer))
