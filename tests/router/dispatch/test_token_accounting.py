@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import fcntl
 import json
 import random
 from types import SimpleNamespace
@@ -302,6 +303,35 @@ async def test_chain_of_continuations_ends_at_the_keys_limit(start_service, tmp_
         assert client.get_error() == (429, "rate_limit_exceeded")
         service.read_bill()
         assert b'"limited"' in read_lines(service.pair.plane.config.usage_records)[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="carried-4: only their number is kept")
+async def test_plain_stream_of_a_killed_router_is_billed(start_service):
+    async with start_service() as service:
+        client = service.create_client("chat")
+        exchange = asyncio.create_task(service.send_plain_request(client))
+        await service.read_until(client, 30)
+        dispatcher = service.pair.first.dispatcher
+        next(iter(dispatcher.streams))._usage_recorder = None
+        dispatcher.usage_recorder._buffer.try_lock(fcntl.LOCK_UN)
+        await service.close_exchange(exchange)
+        bill = service.read_bill()
+    assert bill == (PROMPT_COUNT, 30)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="carried-3: the record precedes the marker")
+async def test_answer_whose_end_is_lost_is_not_billed_as_completed(start_service):
+    async with start_service() as service:
+        client = service.create_client("chat")
+        exchange = asyncio.create_task(service.send_plain_request(client))
+        await service.read_until(client, ANSWER_LENGTH)
+        service.pair.first.proxy.is_forwarding.clear()
+        await service.server.release_tokens(ANSWER_LENGTH + 1)
+        await service.wait_until_idle()
+        await service.close_exchange(exchange)
+        service.read_bill()
+    (record,) = read_totals(service.pair.plane.config.usage_records).records.values()
+    assert record.outcome != "completed"
 
 
 async def test_cancellation_records_the_output_that_a_killed_router_had_sent(start_service):
