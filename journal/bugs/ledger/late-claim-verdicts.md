@@ -47,3 +47,9 @@ Both attempts can still fail, each with an explicit error, if the ledger is down
 | 1 | The duplicate came 0.2 s before the original's end. The ledger withholds that verdict until the commit is confirmed. | Answer `IN_PROGRESS` at once. A retry would then need a second request to learn that the ID is completed. |
 
 The fix does not remove these. In the first case, the duplicate now fails at its commit instead of after one token.
+
+## A stalled worker now reads a waiting verdict first
+
+The last 20 ms of the wait have their own timer, which starts when the first one fires, or when a late first token is read. So the worker polls its sockets at least once more before a duplicate begins.
+A worker that is on time waits no longer than before. A first token that arrives after 0.4 s, while its claim has no verdict, is 20 ms later.
+`test_duplicate_gets_its_status_if_the_verdict_is_unread_at_the_timeout` failed before. How many of the first row's duplicates this prevents was not measured. The other two remedies are still not built.

@@ -40,6 +40,15 @@ That is two failures, and the manual promises three. Such moves now have a count
 
 The cost is that one request can be prefilled on six replicas instead of four. Stalls still count, because a request can cause them.
 
+## Stalls from which the replica recovered no longer count
+
+When a stream's failures are judged, a stall is forgiven if the answer had advanced on that replica, and the replica now works again. At most three are forgiven.
+So a stream survives five such stalls and then a real failure. A request that hangs engines for good, or before it advances, still reaches only four.
+The cost is that one which advances and then pauses each engine can reach seven.
+
+Forgiving every stall after progress was rejected, because a request that kills an engine every few tokens would then reach seven too.
+`test_stream_survives_one_death_after_stalls_from_which_the_replicas_recovered` was the expected failure, and `test_request_that_stalls_every_replica_reaches_only_a_few` has both bounds.
+
 ## The late refusals of known-32
 
 A generator's stall is recorded as the router's delay. In a run of stream-faults at full fleet, 16 refusals of 0.20 to 0.29 s were one generator's.
@@ -53,7 +62,7 @@ Nothing reproduced without a stall or a lack of CPU time. The client timeouts re
 
 ## Expected failures
 
-- known-31: `tests/router/test_failure_limits.py` has three stalls and then a kill. The timeouts have no test, since no cause in the product is known.
+- known-31: its error events are fixed. The timeouts have no test, since no cause in the product is known.
 - known-32: `tests/router/test_listener.py` has a stalled worker, whose siblings take over only after 0.5 s. A stall of the client or of the whole host
   can have no test: no code of the product runs during it, so no change could make one pass.
 
