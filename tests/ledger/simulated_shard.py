@@ -12,6 +12,7 @@ from spotmesh.ledger.clocks import Clock
 from spotmesh.ledger.cold_start import ColdStartCheck
 from spotmesh.ledger.format import HEAD_KEY, decode_header
 from spotmesh.ledger.log import RequestLog
+from spotmesh.ledger.ownership_check import OwnershipCheck
 from spotmesh.ledger.selection import ServerLink
 from spotmesh.ledger.service import LedgerService
 from spotmesh.ledger.shard_client import ShardClient
@@ -19,12 +20,11 @@ from spotmesh.ledger.timing import TICK_S
 from spotmesh.ledger.witness import Witness
 from spotmesh.runtime.link import prepare_link
 from spotmesh.store.base import Put, StoreUnavailableError
+from tests.ledger.simulated_links import CREDENTIALS, DelayedTransport
 from tests.support.control_plane.loop import Process, SimulatedLoop
 from tests.support.ledger_model import START_WALL_S, MemoryStore, make_key, run_now
 
 NAMES = ("a", "b", "c")
-CREDENTIALS = SimpleNamespace(cluster_token=b"token")
-LINK_DELAY_S = 0.005
 MIN_RUN_S = 1e-4
 ID_INTERVAL_S = 0.1
 
@@ -73,31 +73,6 @@ class DelayedStore:
         return revision
 
 
-class DelayedTransport:
-    def __init__(self, loop, peer, peer_context):
-        self._loop, self._peer, self._peer_context = loop, peer, peer_context
-        self._chunks = collections.deque()
-
-    def write(self, data):
-        self._chunks.append(bytes(data))
-        self._loop.call_later(LINK_DELAY_S, self._deliver_chunk, context=self._peer_context)
-
-    def abort(self):
-        self._loop.call_later(LINK_DELAY_S, self._peer.close, context=self._peer_context)
-
-    def get_extra_info(self, _):
-        return None
-
-    def is_closing(self):
-        return False
-
-    def get_write_buffer_size(self):
-        return 0
-
-    def _deliver_chunk(self):
-        self._peer.data_received(self._chunks.popleft())
-
-
 class Server:
     def __init__(self, shard, name):
         self.process, self.store = Process(), DelayedStore(shard, name)
@@ -115,7 +90,8 @@ class Server:
         cold_start = ColdStartCheck(self.store, log, name, NAMES, {}, host, lambda: asyncio.sleep(0))
         witness = Witness(MemoryStore(), log, is_required=False)
         cloud_clock = SimpleNamespace(is_pending=False, has_failed=False)
-        self.service = LedgerService(self.store, name, log, witness, cold_start, cloud_clock, 0)
+        ownership = OwnershipCheck([self.store], log, witness.read_latest_records)
+        self.service = LedgerService(self.store, name, log, witness, cold_start, ownership, cloud_clock, 0)
         for coroutine in (witness.run(), self.service.run(None)):
             shard.start_task(coroutine, self.process.context)
         shard.start_task(self._throttle_process())

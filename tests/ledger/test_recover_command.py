@@ -14,8 +14,10 @@ from spotmesh.config.ledger import LedgerConfig
 from spotmesh.config.store import SqliteConfig
 from spotmesh.ledger import recovery
 from spotmesh.ledger.clocks import Clock
+from spotmesh.ledger.importer import Importer
 from spotmesh.ledger.log import RequestLog
-from spotmesh.ledger.witness import Witness, open_witness_store, read_max_id_time_ms
+from spotmesh.ledger.resharding import list_children, start_import
+from spotmesh.ledger.witness import Witness, open_existing_witness_store, open_witness_store, read_records
 from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint, Verdict
 from spotmesh.store.base import StoreUnavailableError
 from spotmesh.store.factory import open_store
@@ -58,7 +60,7 @@ def test_unknown_shard_is_refused(config):
         CliRunner().invoke(create_app(), [*ARGUMENTS, "--shard", "1", "--yes"], catch_exceptions=False)
 
 
-async def test_discarding_the_old_shard_also_protects_an_added_one(config, tmp_path):
+async def test_discarding_the_old_shard_keeps_the_ids_of_a_listed_one_protected(config, tmp_path):
     request_ids = [format_uuid7_for_shard(time.time(), shard_index, 2) for shard_index in range(2)]
 
     async def commit_id(shard_index, request_id, token):
@@ -71,6 +73,14 @@ async def test_discarding_the_old_shard_also_protects_an_added_one(config, tmp_p
     assert [await commit_id(0, request_id, 1) for request_id in request_ids] == [Verdict.GRANTED] * 2
     config.ledger.shards.append(create_shard_config(SqliteConfig(str(tmp_path / "added.db")), 1, "added"))
     await ledger_commands.recover_shard(config, 0, discards_log=True)
+    assert [await commit_id(0, request_id, 2) for request_id in request_ids] == [Verdict.EXPIRED] * 2
+    stores = [open_store(shard.store, config.security) for shard in config.ledger.shards]
+    await start_import(stores, *await list_children(stores), wall_time_ms=1)
+    parent, child = (RequestLog(store, index, 2, retention_s=3600) for index, store in enumerate(stores))
+    await parent.catch_up()
+    assert await parent.append_seal()
+    assert await Importer(stores, child, 0, lambda *_: None).run_step()
+    await asyncio.gather(*(store.close() for store in stores))
     assert [await commit_id(*item, 2) for item in enumerate(request_ids)] == [Verdict.EXPIRED] * 2
 
 
@@ -148,7 +158,12 @@ def test_recovery_neither_applies_nor_deletes_the_checkpoint_of_another_shard(wi
     asyncio.run(commit_id_to_lost_store(config, id_time_s, shard_index=1, shard_count=2))
     run_command("--shard", "0", "--discard-checkpoint")
     assert asyncio.run(get_verdict_at_id_time(config, time.time() + 120)) == Verdict.GRANTED
-    assert asyncio.run(read_max_id_time_ms(config, 1)) == id_time_s * 1000
+
+    async def read_stored_records():
+        async with open_existing_witness_store(config) as store:
+            return await read_records(store)
+
+    assert asyncio.run(read_stored_records())[1, 2].max_id_time_ms == id_time_s * 1000
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])

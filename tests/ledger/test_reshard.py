@@ -183,7 +183,7 @@ async def test_parent_that_is_restored_to_before_the_seal_does_not_take_its_ids_
     deployment.stores[0].values = backup
     deployment.start_servers("s0-0", "s1-0")
     client = deployment.launch_client()
-    await deployment.wait_for_text("s0-0", "/readyz", "an added shard has taken over IDs")
+    await deployment.wait_for_text("s0-0", "/readyz", "shard 1 owns IDs that this log owns too")
     await recover_shard(deployment.config, 0, discards_log=False)
     await wait_for_availability(client, True)
     assert get_shard_counts(deployment) == [2, 2]

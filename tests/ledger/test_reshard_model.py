@@ -14,7 +14,7 @@ import pytest
 
 from spotmesh.config.base import ConfigError
 from spotmesh.ledger import importer as importer_module
-from spotmesh.ledger import log_reader, verdicts
+from spotmesh.ledger import log_reader, ownership, verdicts
 from spotmesh.ledger.format import NEEDS_CONFIRMATION, build_records
 from spotmesh.ledger.importer import Importer
 from spotmesh.ledger.log import RequestLog
@@ -183,6 +183,19 @@ class Simulation:
             or max(self.grant_times_s[first], self.grant_times_s[second]) - self.start_times_s[first]
             < RETENTION_S
         ]
+
+
+@pytest.fixture(autouse=True)
+def read_stores_in_turn(monkeypatch):
+    """The model has no event loop."""
+
+    async def gather(*coroutines):
+        with contextlib.ExitStack() as stack:
+            for coroutine in coroutines:
+                stack.callback(coroutine.close)
+            return [await coroutine for coroutine in coroutines]
+
+    monkeypatch.setattr(ownership, "asyncio", types.SimpleNamespace(gather=gather))
 
 
 @pytest.fixture(autouse=True)

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from spotmesh.cli.ledger import recover_shard
 from spotmesh.config.router import RouterConfig
 from spotmesh.config.store import SqliteConfig
+from spotmesh.ledger import ownership_check
 from spotmesh.ledger import selection as selection_module
 from spotmesh.ledger import server as server_module
 from spotmesh.ledger import service as service_module
-from spotmesh.ledger import status as status_module
 from spotmesh.ledger import witness as witness_module
 from spotmesh.ledger.clocks import Clock
 from spotmesh.ledger.log import RequestLog
@@ -213,9 +213,16 @@ async def test_removed_shard_that_was_left_running_waits_for_the_recovery_of_the
     client = await deployment.start_client()
     assert await complete_id(client, request_id) is Verdict.GRANTED
     await deployment.stop("s0-0", client)
-    monkeypatch.setattr(status_module, "IN_USE_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(ownership_check, "IDLE_TIMEOUT_S", 0.2)
     await deployment.wait_for_text("s1-0", "/status", '"worker_count": 0')
-    await asyncio.sleep(0.3)  # Shard 0 now serves alone, and then refuses to start as one of two.
+    monkeypatch.setattr(factory, "open_store", lambda *_: deployment.stores[0])
+    ledger = replace(deployment.config.ledger, shards=deployment.config.ledger.shards[:1])
+    await recover_shard(replace(deployment.config, ledger=ledger), 0, discards_log=True)
+    await asyncio.sleep(0.3)
     client = deployment.launch_client()
-    await wait_until(lambda: asyncio.sleep(0, "s1-0" not in client.unavailable_reason))
-    assert not client.is_available_for(make_key(request_id))
+
+    async def is_halted():
+        assert not client.is_available_for(make_key(request_id))
+        return "a later recovery has given its IDs to another shard" in client.unavailable_reason
+
+    await wait_until(is_halted)

@@ -434,7 +434,7 @@ def count_records(store, key):
     return sum(value.count(key.digest) for value in store.values.values())
 
 
-@pytest.mark.xfail(reason="known-5: nobody knows whether the marker left", strict=True)
+@pytest.mark.xfail(reason="known-5: nobody knows whether the marker left", raises=AssertionError, strict=True)
 async def test_id_of_a_worker_that_died_before_its_marker_can_be_retried(deployment, client):
     assert await complete_id(client, b"id") is Verdict.GRANTED
     await deployment.stop(client)
@@ -501,7 +501,8 @@ async def test_shard_is_available_alone_only_after_the_other_has_confirmed_the_l
 ):
     deployment.configure(shard_count=2)
     keys = {key.get_shard_index(2): key for key in (make_key(b"%d" % n) for n in range(20))}
-    deployment.start_servers("s1-0")
+    deployment.start_servers("s0-0", "s1-0")
+    await deployment.stop(await deployment.start_client(), "s0-0")
     client = deployment.launch_client()
     await wait_until(lambda: asyncio.sleep(0, "s1-0" not in client.unavailable_reason))
     assert not client.is_available_for(keys[1])
@@ -512,10 +513,7 @@ async def test_shard_is_available_alone_only_after_the_other_has_confirmed_the_l
     await wait_until(lambda: asyncio.sleep(0, client.is_available_for(keys[1])))
 
 
-@pytest.mark.parametrize(
-    "has_restarted",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="partitions-4", strict=True))],
-)
+@pytest.mark.parametrize("has_restarted", [False, True])
 async def test_worker_that_starts_while_one_shard_is_down_uses_the_other(deployment, has_restarted):
     deployment.configure(shard_count=2)
     request_ids = {make_key(b"%d" % n).get_shard_index(2): b"%d" % n for n in range(20)}
@@ -528,7 +526,7 @@ async def test_worker_that_starts_while_one_shard_is_down_uses_the_other(deploym
     client = deployment.launch_client()
     await wait_until(lambda: asyncio.sleep(0, "s1-0" not in client.unavailable_reason))
     assert not client.is_available_for(make_key(request_ids[0]))
-    assert client.is_available_for(make_key(request_ids[1]))
+    await wait_until(lambda: asyncio.sleep(0, client.is_available_for(make_key(request_ids[1]))))
 
 
 async def test_unknown_server_name_lists_the_names(deployment):

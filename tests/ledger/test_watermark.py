@@ -303,7 +303,7 @@ def test_routers_whose_clock_steps_back_do_not_delay_trimming(shard):
     assert log.head.first_position > 1
 
 
-@pytest.mark.xfail(reason="storage-12: no clock in the service is right", strict=True)
+@pytest.mark.xfail(reason="storage-12: no clock in the service is right", raises=AssertionError, strict=True)
 def test_id_that_every_clock_found_current_does_not_block_later_ones(shard):
     log = start_log(shard, 8 * 3600, [8 * 3600])
     shard.commit(log, format_uuid7(shard.time.get_wall_s() + 8 * 3600), 1)

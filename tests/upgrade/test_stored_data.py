@@ -126,11 +126,13 @@ def test_every_other_control_key_decodes_without_loss(archive):
     types_by_prefix = {
         HISTORY_KEY_PREFIX: history._Chunk,
         GEOGRAPHY_DEMAND_KEY: GeographyDemand,
-        RECORD_KEY_PREFIX: WitnessRecord,
     }
     tested_elsewhere = (SLOT_PREFIX, SETTINGS_KEY, SUMMARY_KEY, POLICY_KEY_PREFIX, SEQUENCE_KEY)
     for key, value in read_contents(archive).values_by_store["control"].items():
-        if not key.startswith(tested_elsewhere):
+        if key.startswith(RECORD_KEY_PREFIX):  # An array, to which a newer release may append fields.
+            fields = msgspec.structs.astuple(msgspec.json.decode(value, type=WitnessRecord))
+            assert list(fields[: len(stored_fields := msgspec.json.decode(value))]) == stored_fields
+        elif not key.startswith(tested_elsewhere):
             (value_type,) = (item for prefix, item in types_by_prefix.items() if key.startswith(prefix))
             assert_decoded_whole(msgspec.json.decode(value, type=value_type), value)
 

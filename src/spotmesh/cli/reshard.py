@@ -63,6 +63,20 @@ async def _request_seal(config: "ServiceConfig", shard_index: int) -> None:
             await call_admin(server.admin_address, config.security, path, method="POST")
 
 
+async def _record_children(config: "ServiceConfig", children: Sequence["Child"]) -> None:
+    """A parent that lost its seal would take a child without a record for one that was never added."""
+    from spotmesh.ledger.witness import create_record, open_existing_witness_store
+    from spotmesh.store.base import StoreUnavailableError
+
+    try:
+        async with open_existing_witness_store(config) as store:
+            if store:
+                for child in children:
+                    await create_record(store, child.shard_index, len(config.ledger.shards))
+    except StoreUnavailableError as error:
+        raise StoreUnavailableError(f"the control store: {error}") from None
+
+
 def _describe_child(child: "Child") -> str:
     lag = "" if child.lag_ms is None else f", {child.lag_ms // 1000} s of its log to go"
     return f"shard {child.shard_index} copies from shard {child.parent.shard_index}{lag}"
@@ -83,6 +97,7 @@ async def _advance_change(config: "ServiceConfig", stores: Sequence["Store"]) ->
         if child.record is None:
             await start_import(stores, child, int(time.time() * 1000))
     for shard_index in list_sealable_parents(children, len(stores)):
+        await _record_children(config, [item for item in children if item.parent.shard_index == shard_index])
         await _request_seal(config, shard_index)
     return list(map(_describe_child, children))
 

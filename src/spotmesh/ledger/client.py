@@ -54,12 +54,12 @@ class LedgerClient:
     def is_available_for(self, key: RequestKey) -> bool:
         """Like is_available, for the shard of key.
 
-        An added shard is protected only by the old ones' recovery. So unless it is already in use, each other
-        shard must have answered once.
+        Unless the shard is in use, another one may own its IDs, or may have lost its store before this one
+        started as a new service's. So each other shard must first have answered.
         """
         shard = self._get_shard(key)
         return shard.is_available and (
-            shard.is_in_use or all(other.is_layout_confirmed for other in self._owners)
+            shard.is_in_use or all(other is shard or other.is_layout_current for other in self._owners)
         )
 
     def is_responsive(self, key: RequestKey | None = None) -> bool:

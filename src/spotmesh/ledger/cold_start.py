@@ -11,7 +11,8 @@ if one of these excludes a lost commit:
 Otherwise, if the store's files are copies, the shard halts, as after any rollback. If they are not, the
 server appends a *fence*, after which every earlier UUIDv7 outside the log is refused.
 
-An empty log needs no evidence, because a new service has none.
+An empty log needs no evidence, because a new service has none. But it may also have been erased, so it is no
+evidence either: a server stores nothing about it, and still waits for the control store.
 """
 
 import asyncio
@@ -27,12 +28,14 @@ from spotmesh.ledger.format import GENERATION_KEY_PREFIX
 from spotmesh.ledger.host_checkpoints import HostCheckpoints
 from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.session import Session
-from spotmesh.ledger.timing import SUSPICION_TICKS
+from spotmesh.ledger.timing import IDLE_APPEND_INTERVAL_S, SUSPICION_TICKS
 from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, Checkpoint
 from spotmesh.store.base import Put, Store, StoreUnavailableError, get_prefix_end
 
 SURVIVOR_TIMEOUT_S = 5.0
 """If some processes have kept their checkpoints, a fence waits this long for the others."""
+WRITER_TIMEOUT_S = 2 * IDLE_APPEND_INTERVAL_S
+"""If the log has not grown for this long, no other server is appending."""
 RECORD_INTERVAL_S = 0.1
 TRUSTED_WRITER_BATCH_COUNT = 2
 """A writer learns of the store's restart from the reply to an append, so one batch may be unchecked."""
@@ -54,6 +57,7 @@ class _Evidence:
         self.generation = generation
         self.first_position = first_position
         self.survivor_deadline = time.monotonic() + SURVIVOR_TIMEOUT_S
+        self.last_position, self.writer_deadline = first_position, time.monotonic() + WRITER_TIMEOUT_S
         self.records: dict[str, _GenerationRecord] | None = {} if generation is None else None
         """By server name, and of this generation only. None until they are read."""
         self.is_conclusive = self.is_trusted = False
@@ -97,6 +101,12 @@ class ColdStartCheck:
         """The evidence is conclusive, or the log is empty, fenced or recovered."""
         return self._evidence is not None and self._evidence.is_trusted
 
+    @property
+    def is_awaiting_writer(self) -> bool:
+        """The log is not trusted, but the batches of another server may soon change that."""
+        evidence = self._evidence
+        return not self.is_trusted and (evidence is None or time.monotonic() < evidence.writer_deadline)
+
     def list_checkpoints(self) -> list[Checkpoint]:
         """Return checkpoints that the log must contain. An empty log is first taken for a new service's."""
         return self._host.read_checkpoints() if self._last_evidence else []
@@ -108,9 +118,12 @@ class ColdStartCheck:
             return
         if self._last_evidence is None and not log.head.position:
             self._host.clear_slots()
-        self._last_evidence = self._evidence or _Evidence(generation, log.head.position)
+        evidence = self._last_evidence = self._evidence or _Evidence(generation, log.head.position)
+        if log.head.position != evidence.last_position:
+            evidence.last_position = log.head.position
+            evidence.writer_deadline = time.monotonic() + WRITER_TIMEOUT_S
         self.evaluate_evidence(sessions)
-        if self.is_trusted:
+        if self.is_trusted and log.head.position:
             self._host.write_checkpoint(log.head.get_checkpoint())
 
     def update_import(self, has_never_granted: bool, generation: int | None) -> None:
@@ -124,15 +137,15 @@ class ColdStartCheck:
         log, evidence = self._log, self._evidence
         if evidence is None or not log.is_current or log.halt_reason:
             return
-        if not evidence.is_conclusive:
+        if not log.head.position:
+            evidence.is_trusted = True
+        elif not evidence.is_conclusive:
             evidence.is_conclusive = (
                 self._has_trusted_peer(evidence)
                 or self._has_all_servers(evidence)
                 or self._has_all_workers(sessions)
             )
-            evidence.is_trusted |= (
-                evidence.is_conclusive or log.is_watermark_provisional or not log.head.position
-            )
+            evidence.is_trusted |= evidence.is_conclusive or log.is_watermark_provisional
             self._was_trusted |= evidence.is_trusted
 
     def is_awaiting_evidence(self, sessions: Collection[Session]) -> bool:
@@ -176,7 +189,8 @@ class ColdStartCheck:
             }
             evidence.records = {name: item for name, item in records.items() if item.generation == generation}
         record, stored = _GenerationRecord(generation, evidence.is_trusted), evidence.records.get(self._name)
-        if self._was_trusted and (stored is None or record.is_trusted > stored.is_trusted):
+        has_log = self._was_trusted and self._log.head.position
+        if has_log and (stored is None or record.is_trusted > stored.is_trusted):
             await self._store.commit(
                 [], [Put(GENERATION_KEY_PREFIX + self._name, msgspec.json.encode(record))]
             )

@@ -90,9 +90,10 @@ class UnconfirmedCommits:
         rows[:, _BITMAP], rows[:, _CHUNK], rows[:, TOKEN] = bitmaps, chunks, BITMAP_TOKEN
         return rows
 
-    def apply_batch(self, position: int, records: Records, bitmap_rows: Records) -> None:
+    def apply_batch(self, position: int, records: Records, bitmap_rows: Records) -> Tokens:
+        """Return the tokens of earlier batches that bitmap_rows settle."""
         if not len(bitmap_rows):
-            return
+            return NO_TOKENS
         chunks, first_offset = bitmap_rows[:, _CHUNK].astype(np.int64), position * MAX_BATCH_RECORDS
         start = self._offsets.searchsorted(chunks[0] * CHUNK_RECORDS)
         offsets = np.concatenate([self._offsets[start:], first_offset + np.arange(len(records))])
@@ -106,6 +107,7 @@ class UnconfirmedCommits:
         self._offsets = np.concatenate([self._offsets[:start], offsets[is_unconfirmed]])
         self._tokens = np.concatenate([self._tokens[:start], tokens[is_unconfirmed]])
         self._sorted_tokens = None
+        return tokens[~is_unconfirmed & (offsets < first_offset)]
 
     def drop_before(self, position: int) -> None:
         if start := self._offsets.searchsorted(position * MAX_BATCH_RECORDS):

@@ -33,8 +33,11 @@ GENERATION_KEY_PREFIX = "ledger/store-generation/"
 """Followed by a server's name; see cold_start.py."""
 IMPORT_KEY = "ledger/import"
 """An added shard's progress; see layout.py."""
+LAYOUT_EPOCH_KEY = "ledger/layout-epoch"
+"""A recovery has found that no other shard owns this log's IDs. A log from an earlier epoch than this one
+that seems to own some is obsolete. One range read returns the head, IMPORT_KEY and this key."""
 SEAL_KEY = "ledger/sealed"
-"""Exists once this shard has given IDs to an added one."""
+"""Exists once this shard has given IDs to another, so an empty store beside it is no new service's."""
 TRUSTED_CLOCKS_KEY = "ledger/trusted-clocks"
 """The nonce of a recovery that does not wait for a cloud's time."""
 

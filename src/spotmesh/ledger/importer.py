@@ -16,12 +16,12 @@ from msgspec.structs import replace
 
 from spotmesh.config.base import ConfigError
 from spotmesh.ledger.clocks import SYSTEM_CLOCK, Clock
+from spotmesh.ledger.confirmations import NO_TOKENS, Tokens
 from spotmesh.ledger.format import (
     COLUMNS,
     IMPORT_KEY,
     MAX_BATCH_RECORDS,
     NEEDS_CONFIRMATION,
-    SEAL_KEY,
     TIME_MS,
     TOKEN,
     Header,
@@ -31,9 +31,11 @@ from spotmesh.ledger.format import (
 from spotmesh.ledger.layout import IMPORTING, ImportRecord, find_owned_rows, read_head, read_import_record
 from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.log_reader import LogReader
-from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, RESHARD_COMMAND, REVOCATION_BIT
+from spotmesh.ledger.ownership import Ownership, read_layout
+from spotmesh.ledger.ownership_check import OwnershipState, judge_empty_log
+from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, REVOCATION_BIT
 from spotmesh.protocol.ledger_checksum import CHECKSUM_WRITER_ID
-from spotmesh.store.base import Put, Store, read_value
+from spotmesh.store.base import Put, Store
 
 POLL_INTERVAL_S = 0.05
 IDLE_POLL_INTERVAL_S = 0.25
@@ -45,12 +47,13 @@ MAX_PENDING_RECORDS = 4 * MAX_BATCH_RECORDS
 class _ParentReader(LogReader):
     """Queues the child's records instead of indexing them."""
 
-    child_index: int
+    child: Ownership
     wait_for_room: Callable[[], Awaitable[None]]
 
     def _reset(self, epoch: int) -> None:
         super()._reset(epoch)
-        self.pending: collections.deque[tuple[Header, Records]] = collections.deque()
+        self.pending: collections.deque[tuple[Header, Records, Tokens]] = collections.deque()
+        """Each batch's header, its records for the child, and the tokens that it has settled."""
         self.dropped_position = 0
 
     def get_copied_position(self, record: ImportRecord) -> int:
@@ -61,14 +64,15 @@ class _ParentReader(LogReader):
         while self.pending and self.pending[0][0].position <= position:
             self.dropped_position = self.pending.popleft()[0].position
 
-    def _index_records(self, header: Header, records: Records) -> None:
-        is_owned = find_owned_rows(records, self.child_index, self.configured_shard_count)
+    def _index_records(self, header: Header, records: Records, settled_tokens: Tokens) -> None:
+        """Drop no unconfirmed token, because the child keeps its copy of a record after the parent's trim."""
+        is_owned = find_owned_rows(records, *self.child)
         rows = records[is_owned | (records[:, TOKEN] >= REVOCATION_BIT)]
         copy = np.zeros((len(rows), len(COLUMNS)), np.uint64)
         copy[:, :TIME_MS], copy[:, TIME_MS] = rows, header.max_id_time_ms
         if 0 < header.writer_id <= CHECKSUM_WRITER_ID:  # Its max_id_time_ms may omit a UUIDv7.
             copy[:, TIME_MS] = max(header.max_id_time_ms, self.wall_clocks.get_latest_ms() + MAX_ID_LEAD_MS)
-        self.pending.append((header, copy))
+        self.pending.append((header, copy, settled_tokens))
 
     async def _read_pages(self, last_position: int) -> None:
         await self.wait_for_room()
@@ -101,7 +105,10 @@ class Importer:
         self._clock, self._rng, self._sleep = clock, rng, sleep
         self._parent: _ParentReader | None = None
         self._record: ImportRecord | None = None
+        self._shard_counts = (0, 0)
+        """Those of the record for which _parent was created."""
         self._progress_time = -math.inf
+        self._empty_log_state = OwnershipState.PENDING
 
     async def run_step(self) -> bool:
         """Return whether the log owns its IDs, or is halted. Any call is safe after StoreUnavailableError."""
@@ -113,7 +120,7 @@ class Importer:
         if self._record is None:
             head = await read_head(self._store)
             if head is None:
-                return await self._is_new_service() and await read_head(self._store) is None
+                return await self._may_own_ids() and await read_head(self._store) is None
             if head.shard_count != IMPORTING:
                 return True
         generation = self._store.generation
@@ -122,6 +129,7 @@ class Importer:
             return True
         parent = self._parent = self._parent or self._create_parent_reader(record)
         await parent.catch_up([record.checkpoint])
+        self._check_shard_count(record, parent)
         is_unsealed = parent.head.shard_count == record.parent_shard_count and not parent.halt_reason
         self._on_progress(is_unsealed and parent.is_current, generation)
         self.reason = f"importing IDs from shard {parent.head.shard_index}"
@@ -131,24 +139,19 @@ class Importer:
         self._on_progress(False, generation)
         return self._log.head.shard_count != IMPORTING
 
-    def get_poll_interval_s(self) -> float:
-        return POLL_INTERVAL_S if self._record else IDLE_POLL_INTERVAL_S
+    @property
+    def is_copying(self) -> bool:
+        return self._record is not None
 
-    async def _is_new_service(self) -> bool:
-        """An empty store is a new service's only if shard 0 has always had the configured count."""
-        head = await read_head(self._stores[0])
-        if head and head.shard_count != len(self._stores):
-            self.reason = (
-                f"the ledger has {head.shard_count} shard(s); run `{RESHARD_COMMAND}` to add this one"
-            )
-            return False
-        if head and await read_value(self._stores[0], SEAL_KEY) is not None:
-            self.reason = (
-                f"this shard's store is empty; run `{RESHARD_COMMAND}` to add the shard, "
-                f"or `{RECOVERY_COMMAND}` if its store was lost"
-            )
-            return False
-        return True
+    def get_poll_interval_s(self) -> float:
+        return POLL_INTERVAL_S if self.is_copying else IDLE_POLL_INTERVAL_S
+
+    async def _may_own_ids(self) -> bool:
+        """Call while the store is empty. Once another shard had the IDs, only a command adds this one."""
+        if self._empty_log_state is not OwnershipState.STAGED:
+            layout = await read_layout(self._stores, range(len(self._stores)))
+            self._empty_log_state, self.reason = judge_empty_log(layout, self._shard_index)
+        return self._empty_log_state not in (OwnershipState.STAGED, OwnershipState.STORE_UNREACHABLE)
 
     async def _read_child(self) -> ImportRecord | None:
         """Return the record, or None if the import is over. It is read last, so it covers the head."""
@@ -160,25 +163,36 @@ class Importer:
             log.is_current = is_current
         if log.halt_reason or log.head.shard_count != IMPORTING or self._record is None:
             return None
-        if self._record.shard_count != len(self._stores):
-            raise ConfigError(
-                f"ledger.shards has {len(self._stores)} shards, but this store was being added as one of "
-                f"{self._record.shard_count}. Correct ledger.shards, or empty the store"
-            )
+        counts = (self._record.parent_shard_count, self._record.shard_count)
+        if counts != self._shard_counts:  # A recovery has started another import.
+            self._parent, self._shard_counts = None, counts
         if log.head.position != position:
             self._progress_time = self._clock.get_monotonic_s()
         return self._record
+
+    def _check_shard_count(self, record: ImportRecord, parent: LogReader) -> None:
+        """After the seal, ledger.shards may already list the shards of the next change."""
+        count = len(self._stores)
+        is_sealed = parent.head.shard_count == record.shard_count
+        if count != record.shard_count and not (is_sealed and count % record.shard_count == 0):
+            raise ConfigError(
+                f"ledger.shards has {count} shards, but this store was being added as one of "
+                f"{record.shard_count}. Correct ledger.shards, or run "
+                f"`{RECOVERY_COMMAND} --shard {self._shard_index}`"
+            )
 
     def _create_parent_reader(self, record: ImportRecord) -> _ParentReader:
         index, retention_s = self._shard_index % record.parent_shard_count, self._log.retention_ms / 1000
         parent = _ParentReader(
             self._stores[index], index, len(self._stores), retention_s, self._clock, self._rng
         )
-        parent.child_index, parent.wait_for_room = self._shard_index, lambda: self._drain_queue(parent)
+        parent.wall_clocks = self._log.wall_clocks
+        parent.child = Ownership(self._shard_index, record.shard_count)
+        parent.wait_for_room = lambda: self._drain_queue(parent)
         return parent
 
     async def _drain_queue(self, parent: _ParentReader) -> None:
-        while sum(len(records) for _, records in parent.pending) > MAX_PENDING_RECORDS:
+        while sum(len(records) for _, records, _ in parent.pending) > MAX_PENDING_RECORDS:
             record = await self._read_child()
             if record is None or parent is not self._parent or not parent.contains(record.checkpoint):
                 parent.drop_pending(parent.head.position)
@@ -188,7 +202,12 @@ class Importer:
     async def _copy_batches(self, parent: _ParentReader) -> bool:
         """Append once, unless that is another server's turn. Return whether a batch was appended."""
         log, record = self._log, self._record
-        if record is None or log.halt_reason or log.head.shard_count != IMPORTING:
+        if (
+            record is None
+            or parent is not self._parent
+            or log.halt_reason
+            or log.head.shard_count != IMPORTING
+        ):
             return False
         parent.drop_pending(copied_position := parent.get_copied_position(record))
         if parent.dropped_position > copied_position:  # The child's store has lost batches.
@@ -199,26 +218,32 @@ class Importer:
             return False
         if not (log.is_current and parent.contains(record.checkpoint)):
             return False
-        parts, room = [build_records([], [])], MAX_BATCH_RECORDS
-        for header, records in parent.pending:
+        parts, token_parts, room = [build_records([], [])], [NO_TOKENS], MAX_BATCH_RECORDS
+        for header, records, settled_tokens in parent.pending:
             if (room := room - len(records)) < 0:
                 break
             parts.append(records)
+            token_parts.append(settled_tokens)
             checkpoint = replace(header.get_checkpoint(), epoch=parent.epoch)
             record = replace(record, checkpoint=checkpoint, log_time_ms=header.log_time_ms)
         is_finished = room >= 0 and _is_sealed(parent)
         if len(parts) == 1 and not is_finished:
             return False
         return await self._append_copy(
-            parent, np.concatenate(parts), replace(record, is_finished=is_finished)
+            parent,
+            np.concatenate(parts),
+            np.concatenate(token_parts),
+            replace(record, is_finished=is_finished),
         )
 
-    async def _append_copy(self, parent: _ParentReader, records: Records, record: ImportRecord) -> bool:
-        log, tokens = self._log, self._log.unconfirmed.tokens
+    async def _append_copy(
+        self, parent: _ParentReader, records: Records, settled_tokens: Tokens, record: ImportRecord
+    ) -> bool:
+        log = self._log
         records[:, NEEDS_CONFIRMATION] = parent.unconfirmed.contains(records[:, TOKEN])
         is_appended = await log.append_batch(
             records,
-            tokens[~parent.unconfirmed.contains(tokens)],
+            settled_tokens,
             # A child that was recovered during its import may have granted IDs that are now lost.
             is_fence=record.is_finished and log.batches.get_recovery_log_time_ms() is not None,
             shard_count=record.shard_count if record.is_finished else None,
@@ -230,9 +255,7 @@ class Importer:
         return is_appended
 
 
-def _is_sealed(parent: LogReader) -> bool:
+def _is_sealed(parent: _ParentReader) -> bool:
     """Return whether parent has applied the seal, and its watermark covers every ID that it lacks."""
     is_settled = parent.is_current and not (parent.is_watermark_provisional or parent.is_prefix_missing)
-    return (
-        is_settled and parent.head.position > 0 and parent.head.shard_count == parent.configured_shard_count
-    )
+    return is_settled and parent.head.position > 0 and parent.head.shard_count == parent.child.shard_count

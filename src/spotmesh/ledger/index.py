@@ -32,7 +32,7 @@ class _Generation:
         self.capacity = capacity
         self.record_count = 0
         self.start_time_ms = 0
-        self.last_position = 0
+        self.first_position = self.last_position = 0
         self._bucket_count = int(capacity / LOAD_FACTOR / BUCKET_SLOTS) + 1
         self._digests = np.zeros((self._bucket_count, BUCKET_SLOTS), np.uint64)
         self._tokens = np.zeros((self._bucket_count, BUCKET_SLOTS), np.uint64)
@@ -95,6 +95,10 @@ class Index:
     def get_byte_count(self) -> int:
         return sum(table.get_byte_count() for table in (*self._generations, self._successor) if table)
 
+    def get_first_position(self, default: int) -> int:
+        """Return the position of the oldest record, or default if the index is empty."""
+        return self._generations[0].first_position if self._generations else default
+
     def find_tokens(self, records: Records) -> Records:
         """Return the latest token stored for each record's ID, or 0."""
         digests, hashes = self._split_digests(records)
@@ -110,7 +114,10 @@ class Index:
             free_count = generation.capacity - generation.record_count
             part, records = records[:free_count], records[free_count:]
             generation.insert(*self._split_digests(part), part[:, TOKEN])
-            generation.last_position = position
+            generation.first_position, generation.last_position = (
+                generation.first_position or position,
+                position,
+            )
             progress = self._get_progress(generation, time_ms)
             if progress > PREFAULT_START:
                 share = min(1.0, (progress - PREFAULT_START) / (PREFAULT_END - PREFAULT_START))

@@ -9,10 +9,9 @@ a *child*, gets all its IDs from one *parent*, which is j modulo n. So each pare
 4. The child copies up to the seal, and appends a batch whose shard_count is m. From then on it grants.
 
 Steps 3 and 4 are appends to the logs that grant. So no ID ever has two owners, and its new owner has all its
-records, whatever layout a router or a server believes in.
+records, whatever layout a router or a server believes in. ownership.py keeps that true when a store is
+lost or restored.
 """
-
-from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -46,14 +45,18 @@ def find_owned_rows(records: Records, shard_index: int, shard_count: int) -> NDA
     return np.asarray(records[:, DIGEST_LOW].astype(np.uint32) % shard_count == shard_index)
 
 
+def is_compatible_head(head: Header, shard_index: int, shard_count: int) -> bool:
+    return is_compatible_layout(head.shard_index, head.shard_count or shard_count, shard_index, shard_count)
+
+
 def check_layout(head: Header, shard_index: int, shard_count: int) -> None:
     """Under another layout, completed IDs would be looked up in shards that never saw them."""
-    head_count = head.shard_count or shard_count
-    if not is_compatible_layout(head.shard_index, head_count, shard_index, shard_count):
+    if not is_compatible_head(head, shard_index, shard_count):
+        head_count = head.shard_count or shard_count
         raise ConfigError(
             f"ledger.shards makes this store shard {shard_index} of {shard_count}, but its log is shard "
             f"{head.shard_index} of {head_count}. Correct ledger.shards, whose length can only grow to a "
-            f"multiple, or run `{RECOVERY_COMMAND} --discard-log`"
+            f"multiple, or run `{RECOVERY_COMMAND} --discard-log --shard {shard_index}`"
         )
 
 
@@ -65,15 +68,3 @@ async def read_head(store: Store) -> Header | None:
 async def read_import_record(store: Store) -> ImportRecord | None:
     value = await read_value(store, IMPORT_KEY)
     return None if value is None else msgspec.json.decode(value, type=ImportRecord)
-
-
-async def has_lost_seal(stores: Sequence[Store], head: Header) -> bool:
-    """Return whether a child has taken over IDs that head still owns, as after a rollback of the parent."""
-    if head.shard_count in (IMPORTING, len(stores)):
-        return False
-    for store in stores[head.shard_index + head.shard_count :: head.shard_count]:
-        record = await read_import_record(store)
-        # A recovery that removed shards has a later epoch than the records in their stores.
-        if record and record.is_finished and record.checkpoint.epoch >= head.epoch:
-            return True
-    return False

@@ -79,7 +79,8 @@ class LogReader(LogView):
             await self._persist_halt()
 
     async def halt(self, cause: str) -> None:
-        self.halt_reason = f"the log is halted: {cause}. To resume, run `{RECOVERY_COMMAND}`"
+        option = f" --shard {self.head.shard_index}" if self.configured_shard_count > 1 else ""
+        self.halt_reason = f"the log is halted: {cause}. To resume, run `{RECOVERY_COMMAND}{option}`"
         logger.critical("%s", self.halt_reason)
         await self._persist_halt()
 
@@ -98,7 +99,7 @@ class LogReader(LogView):
                 self._reset(stored_head.epoch)
                 continue
             if stored_head.is_halted:
-                raise _RollbackError("a server found that the store had lost a commit")
+                raise _RollbackError("the store has lost a commit, or two shards own the same IDs")
             if stored_head.first_position > position:
                 self.batches.drop_before(stored_head.first_position)
                 continue
@@ -173,5 +174,6 @@ class LogReader(LogView):
 
     def _decode_head(self, value: bytes | None) -> Header:
         head = decode_header(value) if value is not None else self._empty_head
-        check_layout(head, self._empty_head.shard_index, self._empty_head.shard_count)
+        if head.position:  # Otherwise it only marks an empty store as halted.
+            check_layout(head, self._empty_head.shard_index, self._empty_head.shard_count)
         return head

@@ -11,7 +11,7 @@ import random
 from msgspec.structs import replace
 
 from spotmesh.ledger.clocks import Clock, WallClocks
-from spotmesh.ledger.confirmations import UnconfirmedCommits, split_bitmap_rows
+from spotmesh.ledger.confirmations import Tokens, UnconfirmedCommits, split_bitmap_rows
 from spotmesh.ledger.format import (
     Header,
     Records,
@@ -139,9 +139,9 @@ class LogView:
 
     def _apply_batch(self, header: Header, rows: Records) -> None:
         records, bitmap_rows = split_bitmap_rows(rows)
-        self.unconfirmed.apply_batch(header.position, records, bitmap_rows)
-        self.unconfirmed.drop_before(header.first_position)
-        self._index_records(header, records)
+        self._index_records(
+            header, records, self.unconfirmed.apply_batch(header.position, records, bitmap_rows)
+        )
         if header.shard_count == IMPORTING:
             self.import_end_position = header.position + 1
         self.batches.append(header)
@@ -154,9 +154,11 @@ class LogView:
             if self.is_loaded:
                 self.commit_time_s = self._clock.get_monotonic_s()
 
-    def _index_records(self, header: Header, records: Records) -> None:
+    def _index_records(self, header: Header, records: Records, settled_tokens: Tokens) -> None:
         self.index.insert(records, header.position, header.log_time_ms)
         self.index.drop_before(header.first_position)
+        # An indexed ID counts as confirmed unless it is marked, and the index keeps IDs after their trim.
+        self.unconfirmed.drop_before(self.index.get_first_position(default=header.first_position))
 
     def _get_latest_clock_ms(self) -> int:
         """Ignore a clock that is over MAX_WATERMARK_LEAD_MS ahead of this server or a median."""

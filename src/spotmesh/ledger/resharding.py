@@ -9,18 +9,21 @@ from collections.abc import Sequence
 import msgspec
 
 from spotmesh.ledger.format import (
+    BIRTH_TIMES_KEY,
     HEAD_KEY,
     IMPORT_KEY,
+    LAYOUT_EPOCH_KEY,
     Header,
     add_checksum,
     build_records,
     encode_header,
     get_batch_key,
 )
-from spotmesh.ledger.layout import IMPORTING, ImportRecord, read_head, read_import_record
-from spotmesh.protocol.ledger import RECOVERY_COMMAND, is_compatible_layout
+from spotmesh.ledger.layout import IMPORTING, ImportRecord
+from spotmesh.ledger.ownership import Layout, find_owner, read_layout
+from spotmesh.protocol.ledger import RECOVERY_COMMAND, Checkpoint, is_compatible_layout
 from spotmesh.protocol.ledger_checksum import CHECKSUM_WRITER_ID
-from spotmesh.store.base import Compare, Put, Store
+from spotmesh.store.base import Compare, Delete, Put, Store, StoreUnavailableError
 
 MAX_IMPORT_LAG_MS = 1000
 """A child's IDs wait from the seal until it has copied the rest, so a parent is sealed only at this lag."""
@@ -52,44 +55,54 @@ class Child(msgspec.Struct, frozen=True):
 
 async def list_children(stores: Sequence[Store]) -> list[Child]:
     """Return the shards that remain to be added, or raise ReshardError."""
-    count = len(stores)
-    # Children are read first. Then the parent of a finished child is never seen unsealed.
-    heads = [await read_head(store) for store in reversed(stores)][::-1]
-    if heads[0] is None:
-        raise ReshardError("shard 0 has no log yet, so nothing needs to move: start the servers and routers")
-    for index, head in enumerate(heads):
-        _check_head(head, index, count)
-    counts = {head.shard_count for head in heads if head} - {IMPORTING}
-    parent_count = min(counts)
-    if not counts <= {parent_count, count}:
-        raise ReshardError(
-            f"the change to {max(counts - {count})} shards is unfinished: list only those first"
+    layout = await read_layout(stores, range(len(stores)))
+    if layout.errors:
+        raise StoreUnavailableError(
+            "; ".join(f"shard {index}: {error}" for index, error in layout.errors.items())
         )
-    children = []
-    for index, head in enumerate(heads):
-        if head and head.shard_count != IMPORTING:
-            parent = heads[index % parent_count]
-            if parent and parent.shard_count < head.shard_count:
-                raise ReshardError(f"the store of shard {index} holds a log of its own: {_EMPTY_ADVICE}")
-            continue
-        record = await read_import_record(stores[index]) if head else None
-        source_count = record.parent_shard_count if record else parent_count
-        parent = heads[index % source_count]
-        if parent is None or (record is None and parent.shard_count == count):
-            lost_index = index if parent else index % source_count
+    if not any(shard.head for shard in layout.shards.values()):
+        raise ReshardError("shard 0 has no log yet, so nothing needs to move: start the servers and routers")
+    for index, shard in layout.shards.items():
+        _check_head(shard.head, index, layout.shard_count)
+    for index in layout.owners:
+        if conflicts := layout.list_conflicts(index):
             raise ReshardError(
-                f"the store of shard {lost_index} is empty, but owns IDs: "
-                f"run `{RECOVERY_COMMAND} --shard {lost_index}`"
+                f"shards {index} and {conflicts[0]} own the same IDs: "
+                f"run `{RECOVERY_COMMAND} --shard {index}`"
             )
-        if record and (record.shard_count != count or parent.shard_count not in (source_count, count)):
-            raise ReshardError(
-                f"the store of shard {index} holds the copy of another change: {_EMPTY_ADVICE}"
-            )
-        children.append(Child(index, parent, record))
-    return children
+    return [_find_child(layout, index) for index in layout.shards if index not in layout.owners]
 
 
-_EMPTY_ADVICE = "if that shard has never served under this ledger, stop its servers and empty the store"
+def _find_child(layout: Layout, index: int) -> Child:
+    shard, count = layout.shards[index], layout.shard_count
+    advice = f"run `{RECOVERY_COMMAND} --shard {index}`"
+    if shard.ownership:
+        raise ReshardError(f"the store of shard {index} holds a log of an earlier layout: {advice}")
+    if (importer_index := layout.find_final_import(index)) not in (None, index):
+        raise ReshardError(
+            f"shard {importer_index} is still copying the IDs of an earlier change: "
+            "run the command again once it is ready"
+        )
+    record, owner_index = shard.unfinished_import, find_owner(layout.owners, index)
+    parent_index = index % record.parent_shard_count if record else owner_index
+    parent = None if parent_index is None else layout.shards[parent_index].log_head
+    if parent is None:
+        lost_index = index if parent_index is None else parent_index
+        raise ReshardError(
+            f"the store of shard {lost_index} is empty, but owns IDs: "
+            f"run `{RECOVERY_COMMAND} --shard {lost_index}`"
+        )
+    if record and record.shard_count != count and importer_index is None:
+        raise ReshardError(
+            f"shard {index} was being added as one of {record.shard_count}: "
+            f"correct ledger.shards, or {advice}"
+        )
+    if record and (
+        parent.shard_count not in (record.parent_shard_count, record.shard_count)
+        or owner_index not in (None, parent_index)
+    ):
+        raise ReshardError(f"the store of shard {index} holds the copy of another change: {advice}")
+    return Child(index, parent, record)
 
 
 def _check_head(head: Header | None, index: int, count: int) -> None:
@@ -108,20 +121,33 @@ def _check_head(head: Header | None, index: int, count: int) -> None:
         )
 
 
-async def start_import(stores: Sequence[Store], child: Child, wall_time_ms: int) -> None:
-    """Do nothing if the child's store is not empty. The new epoch excuses an earlier shard's checkpoints."""
+async def start_import(
+    stores: Sequence[Store], child: Child, wall_time_ms: int, replaced_head: Header | None = None
+) -> bool:
+    """Replace the child's log, if its head is replaced_head. Return whether it was.
+
+    The new epoch excuses the checkpoints of an earlier log of that shard.
+    """
     header = Header(
         child.shard_index,
         IMPORTING,
-        epoch=wall_time_ms,
+        epoch=max(wall_time_ms, child.parent.epoch),
         position=1,
         nonce=secrets.randbits(64),
         writer_id=CHECKSUM_WRITER_ID + 2,
     )
     value = encode_header(add_checksum(header, build_records([], [])))
-    record = msgspec.json.encode(ImportRecord(child.parent.shard_count, len(stores)))
-    writes = [Put(HEAD_KEY, value), Put(get_batch_key(1), value), Put(IMPORT_KEY, record)]
-    await stores[child.shard_index].commit([Compare(HEAD_KEY, None)], writes)
+    record = ImportRecord(child.parent.shard_count, len(stores), Checkpoint(child.parent.epoch))
+    writes: list[Put | Delete] = [
+        Put(HEAD_KEY, value),
+        Put(get_batch_key(1), value),
+        Delete(get_batch_key(2), HEAD_KEY),
+        Put(IMPORT_KEY, msgspec.json.encode(record)),
+        Delete(LAYOUT_EPOCH_KEY),
+        Delete(BIRTH_TIMES_KEY),
+    ]
+    compare = Compare(HEAD_KEY, encode_header(replaced_head) if replaced_head else None)
+    return await stores[child.shard_index].commit([compare], writes) is not None
 
 
 def list_sealable_parents(children: Sequence[Child], shard_count: int) -> list[int]:

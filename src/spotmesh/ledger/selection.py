@@ -114,7 +114,7 @@ class ServerSelection(abc.ABC):
         self.is_available = self.is_responsive = False
         self.is_cold = True
         self.is_layout_confirmed = False
-        """A server with this worker's layout has found that layout in its store."""
+        """A server with this worker's layout has found that layout in its store, and has not halted since."""
         self.is_in_use = False
         """A server has reported Status.is_in_use."""
         self.stalled_s = 0.0
@@ -133,6 +133,11 @@ class ServerSelection(abc.ABC):
     @property
     def is_forwarded(self) -> bool:
         return self._selected is not None and self._selected.is_forwarding
+
+    @property
+    def is_layout_current(self) -> bool:
+        """Whether the layout is confirmed, by a log that has reached what the agents know."""
+        return self.is_layout_confirmed and self.checkpoint >= self.witnessed_checkpoint
 
     @abc.abstractmethod
     def handle_verdicts(self, link: ServerLink, message: Verdicts) -> None: ...
@@ -156,7 +161,8 @@ class ServerSelection(abc.ABC):
         if not link.has_matching_layout:
             link.has_matching_layout = True
             link.send_request(Request(self.checkpoint, is_selected=False))
-        self.is_layout_confirmed |= status.state is not ServerState.LOADING
+        if status.state is not ServerState.LOADING and status.checkpoint.position:
+            self.is_layout_confirmed = status.state is not ServerState.HALTED
         if status.state is not ServerState.LOADING and status.checkpoint >= self._layout_checkpoint:
             self._layout_checkpoint = status.checkpoint
             if status.shard_count != self.shard_count:

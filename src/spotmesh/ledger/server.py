@@ -18,9 +18,9 @@ from spotmesh.ledger.disks import DiskRecord
 from spotmesh.ledger.format import MAX_BATCH_RECORDS, RECORD_BYTES, LogFormatError
 from spotmesh.ledger.host_checkpoints import HostCheckpoints
 from spotmesh.ledger.importer import Importer
-from spotmesh.ledger.layout import has_lost_seal
 from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.metrics import collect_metrics
+from spotmesh.ledger.ownership_check import OwnershipCheck
 from spotmesh.ledger.service import LedgerService
 from spotmesh.ledger.witness import Witness, open_witness_store
 from spotmesh.protocol.ledger import SEAL_PATH, ServerState
@@ -30,6 +30,7 @@ from spotmesh.runtime.link import accept_links
 from spotmesh.runtime.memory import collect_cycles
 from spotmesh.store.base import Store
 from spotmesh.store.factory import open_store
+from spotmesh.store.reopening import ReopeningStore
 
 StoreFactory = Callable[[StoreConfig, SecurityConfig, int], Store]
 
@@ -47,9 +48,10 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
     shard_index = find_shard_index(config.ledger, name)
     shard = config.ledger.shards[shard_index]
     credentials = load_credentials(config.security)
-    # Stores connect on their first call. Those of other shards matter only while shards are added.
     stores = [
-        create_store(item.store, config.security, MAX_BATCH_RECORDS * RECORD_BYTES if item is shard else 0)
+        create_store(item.store, config.security, MAX_BATCH_RECORDS * RECORD_BYTES)
+        if item is shard
+        else ReopeningStore(functools.partial(create_store, item.store, config.security, 0))
         for item in config.ledger.shards
     ]
     store = stores[shard_index]
@@ -61,17 +63,18 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
     host = HostCheckpoints(shard, name, credentials.cluster_token)
 
     async def find_restore() -> str | None:
-        if await has_lost_seal(stores, log.head):
-            return "an added shard has taken over IDs that this log still owns"
         return "the store's files are copies" if await disks.has_only_copies() else None
 
     cold_start = ColdStartCheck(store, log, name, shard.servers, worker_counts, host, find_restore)
-    service = LedgerService(store, name, log, witness, cold_start, cloud_clock, sum(worker_counts.values()))
+    ownership = OwnershipCheck(stores, log, witness.read_latest_records)
+    service = LedgerService(
+        store, name, log, witness, cold_start, ownership, cloud_clock, sum(worker_counts.values())
+    )
 
     async def request_seal(request: web.Request) -> web.Response:
         if request.match_info["shard_count"] != str(len(stores)):
             raise web.HTTPConflict(text=f"this server's ledger.shards has {len(stores)} shards\n")
-        service.is_seal_requested = True
+        service.request_seal()
         return web.Response(status=204)
 
     async def get_status(_: web.Request) -> web.Response:
@@ -80,7 +83,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
                 "state": service.status.state.value,
                 "is_leader": service.status.state is ServerState.ACTIVE,
                 "is_forwarding": service.forwarder.is_served,
-                "reason": service.status.get_unready_reason(),
+                "reason": service.get_unready_reason(),
                 "warning": service.status.get_warning(),
                 "shard_index": shard_index,
                 "shard_count": log.head.shard_count,
@@ -104,7 +107,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
             serve_admin(
                 shard.servers[name].admin_address,
                 config.security,
-                get_unready_reason=service.status.get_unready_reason,
+                get_unready_reason=service.get_unready_reason,
                 collect_metrics=functools.partial(collect_metrics, service),
                 routes=[web.get("/status", get_status), web.post(SEAL_PATH, request_seal)],
             )

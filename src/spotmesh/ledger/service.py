@@ -9,6 +9,7 @@ of CPU time asks a standby to take over (handover.py).
 import asyncio
 import contextlib
 import itertools
+import math
 import time
 
 import numpy as np
@@ -22,12 +23,14 @@ from spotmesh.ledger.handover import Handover
 from spotmesh.ledger.importer import Importer
 from spotmesh.ledger.layout import IMPORTING
 from spotmesh.ledger.log import RequestLog
+from spotmesh.ledger.ownership_check import OwnershipCheck, OwnershipState
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.status import StatusReporter, find_append_obstacle
 from spotmesh.ledger.store_health import StoreHealth
 from spotmesh.ledger.timing import (
     APPEND_INTERVAL_S,
     CLAIM_REPLY_SHARE,
+    IDLE_APPEND_INTERVAL_S,
     TICK_S,
     Throttle,
 )
@@ -40,14 +43,14 @@ from spotmesh.store.base import Store, StoreUnavailableError
 
 POLL_INTERVAL_S = 0.15
 FULL_STORE_RETRY_INTERVAL_S = 0.5
-IDLE_APPEND_INTERVAL_S = 2.0
-"""An idle writer appends empty batches, to trim and to notice a store that refuses writes."""
 CHECKPOINT_TIMEOUT_S = 2.0
 """A new server waits this long for the checkpoints of the workers and the witness."""
 RECOVERY_DELAY_S = 8.0
 """And this much longer after a recovery, because only one worker may have a correct clock."""
 YIELD_CONFLICT_COUNT = 2
 """The first conflict of a takeover may be with the last batch of a writer that has died."""
+SEAL_REQUEST_TTL_S = 5.0
+"""The command repeats its request. A kept one would seal a restored log whose children lack its IDs."""
 ANNOUNCEMENT_TICKS = round(1 / TICK_S)
 
 
@@ -59,12 +62,14 @@ class LedgerService:
         log: RequestLog,
         witness: Witness,
         cold_start: ColdStartCheck,
+        ownership: OwnershipCheck,
         cloud_clock: CloudClock,
         worker_count: int,
     ) -> None:
         self.log = log
         self._store = store
         self._cold_start = cold_start
+        self._ownership = ownership
         self._cloud_clock = cloud_clock
         self._witness = witness
         self._needs_witness = witness.is_required
@@ -75,7 +80,7 @@ class LedgerService:
         self._forwarded = ForwardedCommits(store, log, self.attempts.claims)
         self._baseline_conflict_count = 0
         self.takeover_count = 0
-        self.is_seal_requested = False
+        self._seal_deadline = -math.inf
         self.health = StoreHealth()
         self.status = StatusReporter(log, self.health, self.sessions)
         self.handover = Handover(store, name, log, self.health, self.sessions)
@@ -87,11 +92,26 @@ class LedgerService:
     def create_session(self) -> Session:
         return Session(self.attempts.claims, self._handle_session_change)
 
+    def request_seal(self) -> None:
+        self._seal_deadline = time.monotonic() + SEAL_REQUEST_TTL_S
+
+    def get_unready_reason(self) -> str | None:
+        """A standby is ready once it could replace the active server without a refusal."""
+        reason = self.status.get_unready_reason()
+        if reason or self.status.state is not ServerState.STANDBY:
+            return reason
+        if self._ownership.state is OwnershipState.PENDING:
+            return "comparing the log with those of the other shards"
+        if self._cold_start.is_awaiting_writer:
+            return "waiting for evidence that the store is current"
+        return "waiting for the routers' workers to link" if self._is_awaiting_checkpoints() else None
+
     async def run(self, importer: Importer | None) -> None:
         """Serve until cancelled, once importer has finished."""
         tasks = [
             asyncio.create_task(self._monitor_state()),
             asyncio.create_task(self._cold_start.run()),
+            asyncio.create_task(self._ownership.run(self._has_work.set)),
             asyncio.create_task(self.forwarder.run(self._should_forward, self._reply_throttle.schedule)),
             asyncio.create_task(self._forwarded.run(self._should_accept_forwarded, self._has_work.set)),
             asyncio.create_task(self.handover.run(self._can_take_over, self._has_work.set)),
@@ -100,7 +120,7 @@ class LedgerService:
             if importer:
                 await self._import_log(importer)
             while True:
-                if importer and self.log.head.shard_count == IMPORTING and not self.log.halt_reason:
+                if importer and self._needs_import():
                     await self._import_log(importer)
                 start_time = time.monotonic()
                 self._has_work.clear()
@@ -123,10 +143,15 @@ class LedgerService:
             for session in list(self.sessions):
                 session.close()
 
+    def _needs_import(self) -> bool:
+        is_staged = self._ownership.state is OwnershipState.STAGED
+        return (is_staged or self.log.head.shard_count == IMPORTING) and not self.log.halt_reason
+
     async def _import_log(self, importer: Importer) -> None:
         self.status.get_import_reason = lambda: importer.reason
         while True:
             self.health.start_call()
+            self.attempts.update_router_clocks()
             try:
                 is_finished = await importer.run_step()
             except StoreUnavailableError as error:
@@ -135,7 +160,10 @@ class LedgerService:
                 self.health.record_success()
                 if is_finished:
                     self.status.get_import_reason = None
+                    self._ownership.reset()
                     return
+            if not importer.is_copying:
+                await self._ownership.close_other_stores()
             await asyncio.sleep(importer.get_poll_interval_s())
 
     async def _monitor_state(self) -> None:
@@ -163,6 +191,7 @@ class LedgerService:
         )
         unverified = [item for item in checkpoints if not log.contains(item)]
         self._cold_start.evaluate_evidence(self.sessions)
+        self._ownership.update(self.sessions)
         self._needs_witness = self._needs_witness and not (
             self._witness.is_read or log.is_watermark_provisional or self._cold_start.is_conclusive
         )
@@ -171,7 +200,9 @@ class LedgerService:
                 log.add_idle_time(*session.stall)
         is_append = not unverified and log.is_current and self._has_pending_write()
         try:
-            if is_append and not self._cold_start.is_trusted:
+            if self._ownership.state is OwnershipState.INVALID and not log.halt_reason:
+                await log.halt(self._ownership.reason)
+            elif is_append and not self._cold_start.is_trusted:
                 await self._cold_start.protect_log()
             elif is_append and self._is_seal_due():
                 await log.append_seal()
@@ -194,11 +225,15 @@ class LedgerService:
 
     def _find_append_obstacle(self) -> str | None:
         lacks_witness = self._needs_witness and self._witness.has_failed
-        return find_append_obstacle(self.log, lacks_witness, self._cloud_clock.has_failed)
+        obstacle = find_append_obstacle(self.log, lacks_witness, self._cloud_clock.has_failed)
+        return obstacle or (None if self._owns_ids() else self._ownership.reason or None)
+
+    def _owns_ids(self) -> bool:
+        return self._ownership.allows_append(is_log_complete=self._cold_start.is_conclusive)
 
     def _has_pending_write(self) -> bool:
         is_waiting = self._cloud_clock.is_pending or self._cold_start.is_awaiting_evidence(self.sessions)
-        if is_waiting or self._needs_witness or self._find_append_obstacle():
+        if is_waiting or self._needs_witness or not self._owns_ids() or self._find_append_obstacle():
             return False
         if self.health.failed_append_head or (
             self._is_seal_due() and (self.log.is_writer or not self.sessions)
@@ -213,7 +248,8 @@ class LedgerService:
         return self._should_take_over() and not self._is_awaiting_checkpoints()
 
     def _is_seal_due(self) -> bool:
-        return self.is_seal_requested and self.log.head.shard_count < self.log.configured_shard_count
+        is_requested = time.monotonic() < self._seal_deadline
+        return is_requested and self.log.head.shard_count < self.log.configured_shard_count
 
     def _is_awaiting_checkpoints(self) -> bool:
         # A worker's first request precedes its check of the layout, and so has no checkpoint.
@@ -235,6 +271,7 @@ class LedgerService:
         return (
             self.status.state is ServerState.STANDBY
             and self._cold_start.is_trusted
+            and self._owns_ids()
             and self.log.get_clock_state() is ClockState.CURRENT
             and not (self._needs_witness or self._cloud_clock.is_pending or self._is_awaiting_checkpoints())
         )
@@ -301,6 +338,8 @@ class LedgerService:
             self._update_state()
             self.sessions.add(session)
             self.status.send_status([session])
+        elif session.has_unreported_checkpoint and self.log.contains(session.witnessed_checkpoint):
+            self.status.send_status([session])
         if session.unanswered_claims:
             self._reply_throttle.schedule()
         if (
@@ -311,6 +350,10 @@ class LedgerService:
             self._has_work.set()
 
     def _update_state(self) -> None:
+        self._ownership.update(self.sessions)
         self.status.update_state(
-            self._find_append_obstacle(), self._cold_start.is_trusted, self.forwarder.is_served
+            self._find_append_obstacle(),
+            self._cold_start.is_trusted,
+            self.forwarder.is_served,
+            self._ownership.is_in_use,
         )

@@ -85,6 +85,11 @@ class Session(Link[Request]):
         self._end_all_attempts()
         self._on_change(self)
 
+    @property
+    def has_unreported_checkpoint(self) -> bool:
+        """An agent has given the worker a later checkpoint than any server has."""
+        return bool(self.checkpoints) and self.witnessed_checkpoint > self.checkpoints[-1]
+
     def list_checkpoints(self) -> list[Checkpoint]:
         """Return the heads that the log must contain before this worker gets a verdict."""
         return [*self.checkpoints, self.witnessed_checkpoint]

@@ -135,19 +135,21 @@ class ShardClient(ServerSelection):
     ) -> None:
         """Move the open attempts whose IDs now belong to one of successors. No verdict may be queued.
 
-        A commit keeps its token, so its new shard grants it if this one had appended it.
+        A commit keeps its timeout, and its token, so its new shard grants it if this one had appended it.
         """
         for token, key in [item for item in self._claims.items() if get_owner(item[1]) is not self]:
             del self._claims[token]
             get_owner(key).claim(key, token, self._claim_callbacks.pop(token, lambda _: None))
             self._withdraw_attempt(token)
-        for token, (key, callback, _) in list(self._commits.items()):
+        for token, (key, callback, start_tick) in list(self._commits.items()):
             if (owner := get_owner(key)) is not self:
                 del self._commits[token]
                 owner.commit(key, token, callback, token in self._final_tokens)
+                owner._commits[token] = (key, callback, start_tick + owner._tick_count - self._tick_count)
                 self._final_tokens.discard(token)
                 self._withdraw_attempt(token)
         for successor in successors:
+            successor._commits = dict(sorted(successor._commits.items(), key=lambda item: item[1][2]))
             # Neither kind shows its ID, and a shard ignores those of other shards' IDs.
             successor.revocations |= self.revocations
             successor._unsent.commits |= self.revocations

@@ -1,8 +1,6 @@
 """The state that a server reports to its workers and to operators."""
 
 import logging
-import math
-import time
 from collections.abc import Callable, Collection, Iterable
 
 from spotmesh.ledger.log import RequestLog
@@ -17,10 +15,6 @@ from spotmesh.protocol.ledger import (
     ServerState,
     Status,
 )
-
-IN_USE_TIMEOUT_S = MAX_ID_LEAD_MS / 1000
-"""After this long without a worker of its layout, another layout may have completed the shard's UUIDv7 IDs.
-Until then, the recovery that starts that layout refuses them."""
 
 logger = logging.getLogger(__name__)
 
@@ -63,7 +57,6 @@ class StatusReporter:
         self._reason = "loading the log"
         self._is_blocked = self._is_in_use = self._is_forwarding = False
         self._shard_count = log.configured_shard_count
-        self._last_use_time = -math.inf
         self._clock_state = ClockState.CURRENT
         self.request_interval_ms = MIN_REQUEST_INTERVAL_MS
 
@@ -102,7 +95,9 @@ class StatusReporter:
         sessions = [item for item in self._sessions if item.request_count]
         return sorted({item.router_name for item in sessions if item.configured_shard_count != count})
 
-    def update_state(self, obstacle: str | None, is_trusted: bool, is_forwarding: bool) -> None:
+    def update_state(
+        self, obstacle: str | None, is_trusted: bool, is_forwarding: bool, is_in_use: bool
+    ) -> None:
         """Send a Status to every worker if a field has changed. obstacle is what prevents an append."""
         state, reason, is_blocked = self._compute_state(obstacle, is_trusted)
         if is_changed := (state, reason) != (self.state, self._reason):
@@ -110,7 +105,7 @@ class StatusReporter:
             logger.info("%s", f"{message}: {reason}" if reason else message)
             self.state, self._reason, self._is_blocked = state, reason, is_blocked
         interval_ms = compute_request_interval_ms(len(self._sessions))
-        flags = (self._log.get_clock_state(), self._check_use(), is_forwarding, interval_ms)
+        flags = (self._log.get_clock_state(), is_in_use, is_forwarding, interval_ms)
         shard_count = self._log.head.shard_count or self._log.configured_shard_count
         if shard_count != self._shard_count and self._log.is_loaded:
             is_changed, self._shard_count = True, shard_count
@@ -157,12 +152,3 @@ class StatusReporter:
         if health.is_stalled():
             return ServerState.STALLED, health.last_error or "the store is not answering", False
         return ServerState.ACTIVE if log.is_writer and is_trusted else ServerState.STANDBY, "", False
-
-    def _check_use(self) -> bool:
-        """Return Status.is_in_use. Only a worker with this server's layout sends checkpoints."""
-        now = time.monotonic()
-        if now - max(self._last_use_time, self._log.commit_time_s) >= IN_USE_TIMEOUT_S:
-            return False
-        if any(session.checkpoints for session in self._sessions):
-            self._last_use_time = now
-        return True

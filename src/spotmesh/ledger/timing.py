@@ -21,6 +21,8 @@ WORKERS_PER_INTERVAL_STEP = 32
 CLAIM_REPLY_SHARE = 0.7
 """Of the request interval. Once that exceeds an append, claims are answered in the frames of the commits."""
 APPEND_INTERVAL_S = 0.05
+IDLE_APPEND_INTERVAL_S = 2.0
+"""An idle writer appends empty batches, to trim and to notice a store that refuses writes."""
 
 
 def compute_request_interval_ms(worker_count: int) -> int:

@@ -1,17 +1,21 @@
 """A copy of the shard's checkpoint in the control store, which shows a rollback after all processes stopped.
 
-The shard depends on it only when no server and no router has stayed up.
+The shard depends on it only when no server and no router has stayed up, or when the store of another shard
+is unreachable (ownership.py). A record's key has the configured shard count, but the log stays the same when
+that count changes. So every record with the shard's index applies.
 """
 
 import asyncio
 import contextlib
 import logging
 import os
+from collections.abc import AsyncIterator, Mapping
 
 import msgspec
 
 from spotmesh.config.service import ServiceConfig
 from spotmesh.config.store import SqliteConfig
+from spotmesh.ledger.layout import IMPORTING
 from spotmesh.ledger.log import RequestLog
 from spotmesh.protocol.ledger import Checkpoint
 from spotmesh.store.base import Compare, Delete, Put, Store, StoreUnavailableError, get_prefix_end, read_value
@@ -20,6 +24,7 @@ from spotmesh.store.sqlite import SqliteStore
 
 INTERVAL_S = 1.0
 FLUSH_TIMEOUT_S = 2.0
+READ_TIMEOUT_S = 2.0
 RECORD_KEY_PREFIX = "ledger-checkpoint/"
 
 logger = logging.getLogger(__name__)
@@ -42,18 +47,19 @@ class WitnessRecord(msgspec.Struct, array_like=True, frozen=True):
     nonce: int = 0
     max_id_time_ms: int = 0
     """Header.max_id_time_ms, which protects lost UUIDv7 IDs from a recovery whose clocks are all slow."""
+    shard_count: int = 0
+    """Header.shard_count. 0 if unknown: in 0.4.0, and in a child's record from before its parent's seal."""
 
     def get_checkpoint(self) -> Checkpoint:
         return Checkpoint(self.epoch, self.position, self.nonce)
 
 
+WitnessRecords = Mapping[tuple[int, int], WitnessRecord]
+"""By shard index and configured shard count."""
+
+
 def _get_record_key(shard_index: int, shard_count: int) -> str:
     return f"{RECORD_KEY_PREFIX}{shard_index}-of-{shard_count}"
-
-
-async def _read_record(store: Store, shard_index: int, shard_count: int) -> WitnessRecord:
-    key = _get_record_key(shard_index, shard_count)
-    return _decode_record(key, await read_value(store, key))
 
 
 def _decode_record(key: str, value: bytes | None) -> WitnessRecord:
@@ -64,41 +70,44 @@ def _decode_record(key: str, value: bytes | None) -> WitnessRecord:
         return WitnessRecord()
 
 
-async def read_max_id_time_ms(config: ServiceConfig, shard_index: int) -> int:
-    """Return 0 without a record."""
-    if not _has_witness_store(config):
-        return 0
-    store = open_witness_store(config)
-    try:
-        records = await _read_shard_records(store, shard_index, len(config.ledger.shards))
-    finally:
-        await store.close()
-    return max((record.max_id_time_ms for record in records.values()), default=0)
+async def read_records(store: Store) -> WitnessRecords:
+    records = {}
+    for entry in (await store.read_range(RECORD_KEY_PREFIX, get_prefix_end(RECORD_KEY_PREFIX))).entries:
+        index, _, count = entry.key.removeprefix(RECORD_KEY_PREFIX).partition("-of-")
+        records[int(index), int(count)] = _decode_record(entry.key, entry.value)
+    return records
 
 
-async def delete_records(config: ServiceConfig, shard_index: int) -> None:
-    """Delete the records from which read_max_id_time_ms() reads."""
-    if not _has_witness_store(config):
+def select_latest_records(records: WitnessRecords) -> dict[int, WitnessRecord]:
+    """Return one record by shard index."""
+    return {
+        index: record for (index, _), record in sorted(records.items(), key=lambda x: x[1].get_checkpoint())
+    }
+
+
+async def delete_records(store: Store, records: WitnessRecords) -> None:
+    for layout in records:
+        await store.commit([], [Delete(_get_record_key(*layout))])
+
+
+async def create_record(store: Store, shard_index: int, shard_count: int) -> None:
+    """Record that an added shard may come to own IDs. An existing record is kept."""
+    key = _get_record_key(shard_index, shard_count)
+    await store.commit([Compare(key, None)], [Put(key, msgspec.json.encode(WitnessRecord()))])
+
+
+@contextlib.asynccontextmanager
+async def open_existing_witness_store(config: ServiceConfig) -> AsyncIterator[Store | None]:
+    """For commands. They must not create a SQLite file, because the servers may run as another user."""
+    store_config = config.control_store
+    if isinstance(store_config, SqliteConfig) and not os.path.exists(_get_witness_file(store_config)):
+        yield None
         return
     store = open_witness_store(config)
     try:
-        for key in await _read_shard_records(store, shard_index, len(config.ledger.shards)):
-            await store.commit([], [Delete(key)])
+        yield store
     finally:
         await store.close()
-
-
-def _has_witness_store(config: ServiceConfig) -> bool:
-    """A command must not create the file, because the servers may run as another user."""
-    store_config = config.control_store
-    return not isinstance(store_config, SqliteConfig) or os.path.exists(_get_witness_file(store_config))
-
-
-async def _read_shard_records(store: Store, shard_index: int, shard_count: int) -> dict[str, WitnessRecord]:
-    """Return the shard's record, and those of other layouts, whose IDs may have moved to it."""
-    other_keys = {_get_record_key(index, shard_count) for index in range(shard_count) if index != shard_index}
-    entries = (await store.read_range(RECORD_KEY_PREFIX, get_prefix_end(RECORD_KEY_PREFIX))).entries
-    return {item.key: _decode_record(item.key, item.value) for item in entries if item.key not in other_keys}
 
 
 class Witness:
@@ -106,13 +115,14 @@ class Witness:
         self.is_required = is_required
         """An etcd store can return later than the shard's. A SQLite file that fails to open will not."""
         self.checkpoints: list[Checkpoint] = []
-        """The stored checkpoint, if there is one and it has been read."""
+        """The shard's stored checkpoints, once they have been read."""
         self.is_pending = True
         """The first read has neither returned nor failed."""
         self._store = store
         self._log = log
         self._layout = (log.head.shard_index, log.head.shard_count)
-        self._stored: Checkpoint | None = None
+        self._stored: WitnessRecord | None = None
+        """Under the configured shard count."""
 
     @property
     def is_read(self) -> bool:
@@ -123,10 +133,17 @@ class Witness:
         return not (self.is_pending or self.is_read)
 
     async def run(self) -> None:
-        """Read the checkpoint once, then advance it after commits of IDs, until cancelled."""
+        """Read the checkpoints once, then record each commit of IDs, epoch and seal, until cancelled."""
         while True:
             await (self._try_read() if self._stored is None else self._try_write())
             await asyncio.sleep(INTERVAL_S)
+
+    async def read_latest_records(self) -> dict[int, WitnessRecord]:
+        """Return the record of each shard, or none if the control store is unavailable."""
+        try:
+            return select_latest_records(await asyncio.wait_for(read_records(self._store), READ_TIMEOUT_S))
+        except (StoreUnavailableError, TimeoutError):
+            return {}
 
     async def flush(self) -> None:
         """Record the last commits before the server exits."""
@@ -135,23 +152,32 @@ class Witness:
 
     async def _try_read(self) -> None:
         try:
-            stored = (await _read_record(self._store, *self._layout)).get_checkpoint()
+            records = await read_records(self._store)
         except StoreUnavailableError as error:
             if self.is_pending:
                 logger.warning("cannot yet compare the log with the control store: %s", error)
         else:
-            self._stored, self.checkpoints = stored, [stored] if stored.position else []
+            self._stored = records.get(self._layout, WitnessRecord())
+            self.checkpoints = [
+                record.get_checkpoint()
+                for (index, _), record in records.items()
+                if index == self._layout[0] and record.position
+            ]
         self.is_pending = False
 
     async def _try_write(self) -> None:
-        log, stored, checkpoint = self._log, self._stored, self._log.last_commit
-        if stored and checkpoint and checkpoint > stored and log.is_writer and log.contains(stored):
+        log, head, stored = self._log, self._log.head, self._stored
+        if stored is None or not log.is_writer or head.shard_count == IMPORTING:
+            return
+        is_same_layout = (stored.epoch, stored.shard_count) == (head.epoch, head.shard_count)
+        checkpoint = log.last_commit if is_same_layout else head.get_checkpoint()
+        if checkpoint and checkpoint > stored.get_checkpoint() and all(map(log.contains, self.checkpoints)):
             record = WitnessRecord(
-                checkpoint.epoch, checkpoint.position, checkpoint.nonce, log.head.max_id_time_ms
+                checkpoint.epoch, checkpoint.position, checkpoint.nonce, head.max_id_time_ms, head.shard_count
             )
             with contextlib.suppress(StoreUnavailableError):
-                if await self._advance_record(record):
-                    self._stored = checkpoint
+                if log.contains(stored.get_checkpoint()) and await self._advance_record(record):
+                    self._stored = record
 
     async def _advance_record(self, record: WitnessRecord) -> bool:
         """Return False on a conflict. A server that was paused may not know that it has a successor."""

@@ -214,7 +214,7 @@ class Status(msgspec.Struct, array_like=True, gc=False, tag=0):
     """The cause outlasts a failover, so workers do not wait for this server."""
     clock_state: ClockState = ClockState.CURRENT
     is_in_use: bool = False
-    """An ID was committed under the server's layout, and workers of that layout have been linked since."""
+    """The log has had an ID, an import or a recovery, and the server has found no other owner of its IDs."""
     stores_confirmations: bool = False
     """False in 0.3.0, which never acknowledges them."""
     is_forwarding: bool = False

@@ -47,8 +47,10 @@ class CheckpointBackups:
         """Call before the link's first request, so that the ledger checks its backups before any commit."""
         self._agents_deadline = min(self._agents_deadline, self._get_time() + SETTLING_TIME_S)
         for backup in link.checkpoint_backups or ():
-            if backup.shard_count == self._ledger.shard_count and hmac.compare_digest(
-                backup.signature, self._sign(backup.shard_index, backup.checkpoint).signature
+            # A shard keeps its log when ledger.shards grows, so a backup of any shard_count applies.
+            expected = self._sign(backup.shard_index, backup.checkpoint, backup.shard_count)
+            if backup.shard_index < self._ledger.shard_count and hmac.compare_digest(
+                backup.signature, expected.signature
             ):
                 self._ledger.add_witnessed_checkpoint(backup.shard_index, backup.checkpoint)
 
@@ -75,6 +77,7 @@ class CheckpointBackups:
         for link in itertools.islice(links, IMMEDIATE_LINK_COUNT):
             link.send(backup)
 
-    def _sign(self, shard_index: int, checkpoint: Checkpoint) -> CheckpointBackup:
-        fields = (shard_index, self._ledger.shard_count, checkpoint)
+    def _sign(self, shard_index: int, checkpoint: Checkpoint, shard_count: int = 0) -> CheckpointBackup:
+        """shard_count is the configured one by default."""
+        fields = (shard_index, shard_count or self._ledger.shard_count, checkpoint)
         return CheckpointBackup(*fields, hmac.digest(self._key, msgspec.msgpack.encode(fields), "sha256"))

@@ -1,0 +1,238 @@
+"""A server compares its log with those of the other shards before it appends. See ownership.py.
+
+It does so at its start, after a recovery or an import, and after its store has restarted. Those are the times
+at which its log can come to own IDs that another shard has too.
+"""
+
+import asyncio
+import enum
+import time
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from typing import NamedTuple
+
+from spotmesh.ledger.layout import IMPORTING
+from spotmesh.ledger.log import RequestLog
+from spotmesh.ledger.ownership import Layout, Ownership, find_owner, read_layout
+from spotmesh.ledger.session import Session
+from spotmesh.ledger.witness import WitnessRecord
+from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, RESHARD_COMMAND
+from spotmesh.store.base import Store
+
+POLL_INTERVAL_S = 0.2
+ERROR_RETRY_INTERVAL_S = 2.0
+IDLE_TIMEOUT_S = MAX_ID_LEAD_MS / 1000
+"""After this long without a worker of its layout, the shard may have been removed, and another may have
+completed its UUIDv7 IDs. Until then, the recovery that removed it refuses them."""
+
+
+class OwnershipState(enum.Enum):
+    PENDING = enum.auto()
+    VERIFIED = enum.auto()
+    """No other shard owns an ID of this log, or the log is empty and belongs to a new service."""
+    PARENT_UNKNOWN = enum.auto()
+    """The log may append, but a worker must first hear the other shards' counts."""
+    CHILD_UNREACHABLE = enum.auto()
+    """The log may append only if it has lost no commit, since a lost one could be the seal."""
+    STORE_UNREACHABLE = enum.auto()
+    """The log is empty, and another store may show that the service is not new."""
+    AWAITING_PARENT = enum.auto()
+    """The log is empty, and so is one that may own its IDs. Shard 0 decides whether a service is new."""
+    STAGED = enum.auto()
+    """The log is empty, and another shard owns its IDs."""
+    INVALID = enum.auto()
+    """The log must halt."""
+
+
+class _LogState(NamedTuple):
+    """A result holds while these do not change. A seal only takes IDs away, so it needs no new check."""
+
+    epoch: int
+    generation: int | None
+    is_empty: bool
+    is_importing: bool
+
+
+class OwnershipResult(NamedTuple):
+    state: OwnershipState
+    reason: str = ""
+
+
+def judge_empty_log(layout: Layout, shard_index: int) -> OwnershipResult:
+    owner_index = layout.find_final_import(shard_index) or find_owner(layout.owners, shard_index)
+    if owner_index not in (None, shard_index):
+        reason = f"shard {owner_index} has this shard's IDs; run `{RESHARD_COMMAND}` to add this one"
+        return OwnershipResult(OwnershipState.STAGED, reason)
+    if layout.errors:
+        reason = f"this shard's store is empty, and {layout.describe_error(min(layout.errors))}"
+        return OwnershipResult(OwnershipState.STORE_UNREACHABLE, reason)
+    count = layout.shard_count
+    is_new_service = all(
+        shard.head is None
+        or (shard.is_unused and shard.head.shard_count == count and not shard.head.is_halted)
+        for index, shard in layout.shards.items()
+        if index != shard_index
+    )
+    if is_new_service:
+        can_start = shard_index == 0 or 0 in layout.owners
+        return OwnershipResult(OwnershipState.VERIFIED if can_start else OwnershipState.AWAITING_PARENT)
+    for index in range(shard_index):
+        if layout.shards[index].log_head is None and Ownership(shard_index, count).can_overlap(index, count):
+            reason = (
+                f"the stores of this shard and of shard {index} are empty; "
+                f"run `{RECOVERY_COMMAND} --shard {index}` first"
+            )
+            return OwnershipResult(OwnershipState.AWAITING_PARENT, reason)
+    return OwnershipResult(
+        OwnershipState.INVALID, "its store is empty, although other shards have been in use"
+    )
+
+
+def judge_log(layout: Layout, ownership: Ownership, records: Mapping[int, WitnessRecord]) -> OwnershipResult:
+    shard_index = ownership.shard_index
+    is_obsolete = shard_index not in layout.owners or any(
+        record.epoch > layout.shards[shard_index].latest_epoch
+        and ownership.overlaps(Ownership(index, record.shard_count))
+        for index, record in records.items()
+        if index < shard_index and record.shard_count
+    )
+    if is_obsolete:
+        return OwnershipResult(OwnershipState.INVALID, "a later recovery has given its IDs to another shard")
+    if conflicts := layout.list_conflicts(shard_index):
+        return OwnershipResult(
+            OwnershipState.INVALID, f"shard {conflicts[0]} owns IDs that this log owns too"
+        )
+    for index in filter(ownership.includes, layout.list_unverified(ownership, records, layout.errors)):
+        reason = (
+            f"shard {index} may have taken over IDs of this one, and {layout.describe_error(index)}. "
+            f"Start that store, or remove shard {index} from ledger.shards if it was never added"
+        )
+        return OwnershipResult(OwnershipState.CHILD_UNREACHABLE, reason)
+    lost_indexes = [
+        index
+        for index, shard in layout.shards.items()
+        if index < shard_index and (shard.head is None or shard.head.is_halted)
+    ]
+    if unverified := layout.list_unverified(ownership, records, [*layout.errors, *lost_indexes]):
+        return OwnershipResult(OwnershipState.PARENT_UNKNOWN, f"shard {unverified[0]} may own the same IDs")
+    return OwnershipResult(OwnershipState.VERIFIED)
+
+
+class OwnershipCheck:
+    def __init__(
+        self,
+        stores: Sequence[Store],
+        log: RequestLog,
+        read_records: Callable[[], Awaitable[Mapping[int, WitnessRecord]]],
+    ) -> None:
+        """stores has every shard's. read_records returns the control store's, or none if it is down."""
+        self._stores = stores
+        self._log = log
+        self._shard_index = log.head.shard_index
+        self._read_records = read_records
+        self._checked_state: _LogState | None = None
+        self._last_result = OwnershipResult(OwnershipState.PENDING)
+        self._last_worker_time = self._retry_time = time.monotonic()
+        self._has_work = asyncio.Event()
+
+    @property
+    def state(self) -> OwnershipState:
+        return self._get_result().state
+
+    @property
+    def reason(self) -> str:
+        """For operators, if state prevents an append."""
+        return self._get_result().reason
+
+    @property
+    def is_in_use(self) -> bool:
+        """Status.is_in_use. A new service's log may follow from the loss of shard 0's, until it has an ID."""
+        log = self._log
+        has_history = bool(log.last_commit or log.head.max_id_time_ms or log.head.epoch)
+        is_recent = time.monotonic() - self._last_worker_time < IDLE_TIMEOUT_S
+        return self.state is OwnershipState.VERIFIED and has_history and is_recent
+
+    def allows_append(self, is_log_complete: bool) -> bool:
+        """is_log_complete: no commit can have been lost."""
+        if self.state is OwnershipState.CHILD_UNREACHABLE:
+            return is_log_complete
+        return self.state in (OwnershipState.VERIFIED, OwnershipState.PARENT_UNKNOWN)
+
+    def update(self, sessions: Collection[Session]) -> None:
+        """Call before each use of state. Only a worker with this server's layout sends checkpoints."""
+        if any(session.checkpoints for session in sessions):
+            now = time.monotonic()
+            if now - self._last_worker_time >= IDLE_TIMEOUT_S:
+                self._checked_state = None
+            self._last_worker_time = now
+        if self._is_check_due():
+            self._has_work.set()
+
+    def reset(self) -> None:
+        """Call after the importer has finished. run() then closes the stores that it has opened."""
+        self._checked_state = None
+        self._has_work.set()
+
+    async def close_other_stores(self) -> None:
+        """An open SQLite file would block a restore of its shard."""
+        others = (store for index, store in enumerate(self._stores) if index != self._shard_index)
+        await asyncio.gather(*(store.close() for store in others))
+
+    async def run(self, on_result: Callable[[], None]) -> None:
+        """Check whenever update() has found that due, until cancelled."""
+        while True:
+            await self._has_work.wait()
+            self._has_work.clear()
+            if self._is_check_due():
+                log_state = self._get_log_state()
+                result = await self._check_layout(log_state)
+                if result:
+                    self._checked_state, self._last_result = log_state, result
+                    self._retry_time = time.monotonic() + (
+                        ERROR_RETRY_INTERVAL_S if result.reason else POLL_INTERVAL_S
+                    )
+                    on_result()
+                else:
+                    await asyncio.sleep(POLL_INTERVAL_S)
+            await self.close_other_stores()
+
+    def _get_log_state(self) -> _LogState:
+        log, generation = self._log, self._stores[self._shard_index].generation
+        return _LogState(log.epoch, generation, not log.head.position, log.head.shard_count == IMPORTING)
+
+    def _list_other_indexes(self) -> list[int]:
+        """Return the shards whose stores can affect the result."""
+        head, count = self._log.head, len(self._stores)
+        ownership = Ownership(self._shard_index, head.shard_count or count)
+        return [
+            index
+            for index in range(count)
+            if index != self._shard_index and (not head.position or ownership.can_overlap(index, count))
+        ]
+
+    def _get_result(self) -> OwnershipResult:
+        if len(self._stores) == 1:
+            return OwnershipResult(OwnershipState.VERIFIED)
+        is_current = self._checked_state == self._get_log_state()
+        return self._last_result if is_current else OwnershipResult(OwnershipState.PENDING)
+
+    def _is_check_due(self) -> bool:
+        log, state = self._log, self.state
+        if not log.is_loaded or log.halt_reason or log.head.shard_count == IMPORTING:
+            return False
+        is_final = state in (OwnershipState.VERIFIED, OwnershipState.STAGED, OwnershipState.INVALID)
+        return state is OwnershipState.PENDING or (not is_final and time.monotonic() >= self._retry_time)
+
+    async def _check_layout(self, log_state: _LogState) -> OwnershipResult | None:
+        """Return None if this shard's store does not answer, or is not in log_state."""
+        index = self._shard_index
+        other_indexes = self._list_other_indexes()
+        if not other_indexes:
+            return OwnershipResult(OwnershipState.VERIFIED)
+        layout = await read_layout(self._stores, [index, *other_indexes])
+        if (shard := layout.shards.get(index)) is None:
+            return None
+        if log_state.is_empty:
+            return None if shard.head else judge_empty_log(layout, index)
+        if not (shard.ownership and shard.head and shard.head.epoch == log_state.epoch):
+            return None
+        return judge_log(layout, shard.ownership, await self._read_records())

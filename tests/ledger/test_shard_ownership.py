@@ -1,0 +1,134 @@
+"""What servers and commands do, and refuse, when a store is unreachable or the list of shards is wrong."""
+
+import copy
+
+import pytest
+
+from spotmesh.ledger import service as service_module
+from spotmesh.ledger.ownership import read_shard
+from tests.ledger.operator_model import simulate_operator
+from tests.support.ledger_model import make_key, run_now
+
+
+@pytest.fixture
+def operator():
+    with simulate_operator() as operator:
+        yield operator
+
+
+def run_steps(operator, steps):
+    for step in steps.split(", "):
+        operator.run_step(step)
+
+
+def get_states(operator):
+    service = operator.service
+    return [service.get_status(f"{index}-0")["state"] for index in range(service.shard_count)]
+
+
+def get_ownerships(operator):
+    return [run_now(read_shard(store)).ownership for store in operator.service.stores[:2]]
+
+
+def is_serving(operator):
+    return not operator.client.send_traffic(operator.service.router)
+
+
+def assert_recovery_is_refused(operator, shard_index, message, **options):
+    service = operator.service
+    service.stop_servers(list(service.servers))
+    stores = [*service.stores, service.control_store]
+    values = copy.deepcopy([store.values for store in stores])
+    is_success, output = operator.recover(shard_index, **options)
+    assert not is_success
+    assert message in output
+    assert [store.values for store in stores] == values
+
+
+def test_store_of_a_shard_that_was_never_added_blocks_neither_a_reboot_nor_a_recovery(operator):
+    run_steps(operator, "edit_list 2, stop_store 1, reboot site_failure, wait 5")
+    assert is_serving(operator)
+    assert operator.recover(0)[0]
+    operator.run_step("wait 5")
+    assert is_serving(operator)
+
+
+@pytest.mark.parametrize("discards_checkpoint", [False, True])
+def test_parent_that_may_have_lost_its_seal_names_the_unreachable_child(operator, discards_checkpoint):
+    run_steps(operator, "back_up, list_shards 2, reshard, stop_store 1, restore 0 site_failure")
+    message = "the store of ledger shard 1 is unavailable"
+    assert_recovery_is_refused(operator, 0, message, discards_checkpoint=discards_checkpoint)
+
+
+def test_parent_waits_for_an_unreachable_child_after_the_control_store_was_lost(operator):
+    run_steps(operator, "back_up, list_shards 2, reshard, stop_store 1")
+    operator.erase_control_store()
+    run_steps(operator, "restore 0 site_failure, wait 5")
+    assert "the store of ledger shard 1 is unavailable" in operator.service.get_status("0-0")["reason"]
+
+
+def test_recovery_with_the_list_from_before_a_resharding_is_refused(operator):
+    run_steps(operator, "back_up, list_shards 2, reshard, wait 2, restore 0")
+    operator.service.shard_count = 1
+    assert_recovery_is_refused(operator, 0, "shard 0 was last one of 2")
+
+
+def test_lost_shards_keep_their_layout(operator):
+    run_steps(operator, "list_shards 2, reshard, wait 2, erase 0, erase 1")
+    assert "recover-ledger --shard 1" in operator.recover(0)[1]
+    operator.run_step("recover 1")
+    assert get_ownerships(operator) == [(0, 2), (1, 2)]
+    assert is_serving(operator)
+
+
+@pytest.mark.parametrize("step", ["erase 0, recover 0", "discard_log 0"])
+def test_recovery_leaves_a_staged_shard_staged(operator, step):
+    run_steps(operator, f"list_shards 2, {step}")
+    assert get_ownerships(operator) == [(0, 1), None]
+    assert is_serving(operator)
+
+
+def test_recovery_of_one_shard_does_not_fence_another(operator):
+    run_steps(operator, "list_shards 2, reshard, wait 2, back_up, restore 0")
+    epoch = operator.service.get_status("1-0")["epoch"]
+    operator.run_step("recover 0")
+    assert operator.service.get_status("1-0")["epoch"] == epoch
+
+
+def test_removed_shard_that_is_listed_again_halts_alone_and_is_added_without_a_loss():
+    with simulate_operator(shard_count=2) as operator:
+        run_steps(operator, "change_count 1, list_shards 2")
+        assert get_states(operator) == ["active", "halted"]
+        assert is_serving(operator)
+        operator.client.forget_ids = lambda _: None
+        run_steps(operator, "recover 1, reshard")
+        assert get_ownerships(operator) == [(0, 2), (1, 2)]
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "reboot",
+        pytest.param(
+            "erase_control_store",
+            marks=pytest.mark.xfail(
+                reason="partitions-4: nothing shows which IDs the parent owns",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_router_that_starts_while_a_parents_store_is_down_uses_the_child(operator, step):
+    run_steps(operator, f"list_shards 2, reshard, wait 2, stop_store 0, {step}, reboot, wait 10")
+    request_ids = operator.client.create_ids()
+    operator.client.commit_ids(operator.service.router.client, request_ids)
+    expected = {item for item in request_ids if make_key(item).get_shard_index(2) == 1}
+    assert operator.client.completed_ids.intersection(request_ids) == expected
+
+
+def test_server_does_not_repeat_a_seal_after_both_stores_were_restored(operator):
+    run_steps(operator, f"list_shards 2, back_up, reshard, wait {service_module.SEAL_REQUEST_TTL_S:.0f}")
+    run_steps(operator, "erase 1, restore 0, recover 0, wait 3")
+    assert get_ownerships(operator) == [(0, 1), None]
+    assert is_serving(operator)
