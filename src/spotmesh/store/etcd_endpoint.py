@@ -30,6 +30,8 @@ _CHANNEL_OPTIONS = (
     ("grpc.max_receive_message_length", -1),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 250),
+    # A member may restart with another IP address. By default, gRPC repeats a lookup only after 30 s.
+    ("grpc.dns_min_time_between_resolutions_ms", 1000),
     # gRPC uses the minimum backoff as the connect timeout.
     ("grpc.min_reconnect_backoff_ms", 2000),
     # Pings replace a connection that a partition or a power loss has left half-open.

@@ -43,7 +43,7 @@ class Peers:
         self._session = aiohttp.ClientSession(
             headers={"Authorization": _get_authorization(credentials)},
             raise_for_status=True,
-            connector=aiohttp.TCPConnector(resolver=HostResolver()),
+            connector=aiohttp.TCPConnector(resolver=HostResolver(), use_dns_cache=False),
         )
 
     async def aclose(self) -> None:
