@@ -6,6 +6,7 @@ import copy
 import pytest
 from msgspec.structs import replace
 
+from spotmesh.store.base import StoreUnavailableError
 from spotmesh.store.member.recovery import (
     RecoveryError,
     check_recovery_is_possible,
@@ -338,6 +339,26 @@ def test_repeated_recovery_leaves_a_serving_minority_running():
         assert list(filter(world.is_serving, world.names)) == world.names[:2]
 
     run_world(0, operate, member_count=5)
+
+
+def test_recovery_that_is_repeated_at_once_leaves_the_store_running(monkeypatch):
+    get_status = FakeNode.get_status
+
+    async def get_status_of_leader(node):
+        """A member that has caught up from a snapshot votes for seconds before it answers a call."""
+        if not (status := await get_status(node)).is_leader:
+            raise StoreUnavailableError("etcd does not answer")
+        return status
+
+    async def operate(world):
+        await lose_two_disks(world)
+        monkeypatch.setattr(FakeNode, "get_status", get_status_of_leader)
+        peers = FakePeers(world, "operator")
+        await wait_for_seed(peers, await recover_store(peers, world.names, None))
+        with pytest.raises(RecoveryError, match="needs no recovery"):
+            check_recovery_is_possible(world.names, await peers.collect_reports(world.names))
+
+    run_world(0, operate)
 
 
 def test_recovery_names_a_hung_leader_while_a_follower_is_unreachable(monkeypatch):

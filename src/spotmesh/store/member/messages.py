@@ -136,6 +136,8 @@ class Report(msgspec.Struct, frozen=True):
     """The database's size from the catch-up until etcd first answers. Loading it can delay an election."""
     is_stalled: bool = False
     """etcd reports a leader, but keeps failing linearizable reads."""
+    is_starting: bool = False
+    """etcd has not answered since its start. After a snapshot it votes for seconds before it first does."""
 
     @property
     def is_leader(self) -> bool:

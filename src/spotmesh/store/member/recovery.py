@@ -135,7 +135,9 @@ def check_recovery_is_possible(names: Collection[str], reports: decision.Reports
 def _may_have_quorum(view: ClusterView, reports: decision.Reports) -> bool:
     """A leader that is blocked in a write never steps down, so the reports of its voters count too."""
     leaderless_names = {
-        name for name, report in reports.items() if not (report.status and report.status.has_leader)
+        name
+        for name, report in reports.items()
+        if not (report.is_starting or (report.status and report.status.has_leader))
     }
     possible_follower_count = sum(voter.name not in leaderless_names for voter in view.voters)
     return possible_follower_count >= decision.get_quorum_size(len(view.voters))

@@ -69,7 +69,7 @@ class RunningMember:
             self.start_counts["seed"] += 1
             view = await self._node.start_seed(*order)
             member_id = view.members[0].member_id
-        self._state.update_report(member_id=member_id)
+        self._state.update_report(member_id=member_id, is_starting=True)
         return view
 
     async def _supervise_etcd(self, view: ClusterView) -> tuple[str, bool]:
@@ -117,9 +117,9 @@ class RunningMember:
         if status and status.is_leader and status.view.term < self.leader_term:
             # A leader that is blocked in a write never steps down.
             status = replace(status, is_leader=False, has_leader=False)
-        self._state.update_report(
-            status=status, loading_bytes=0 if status else self._state.report.loading_bytes
-        )
+        self._state.update_report(status=status)
+        if status:
+            self._state.update_report(loading_bytes=0, is_starting=False)
         return status
 
     async def _maintain_etcd(self, member_id: int, start_index: int) -> None:
