@@ -140,3 +140,33 @@ def test_ramp_up_to_initial_replicas_neither_launches_nor_retires(seed):
     for second in range(40, 1200):
         stream_count = RATED_STREAMS * min(20 + 80 * second / 360, 100) * rng.normal(1, 0.02)
         assert 98 < forecaster.update_forecast(second, Demand(stream_count, 0, {})).replicas < 103
+
+
+@pytest.mark.parametrize("morning_duration_s", [2, 8])
+def test_short_probes_at_night_do_not_hide_the_mornings_refused_requests(morning_duration_s):
+    """The morning offers twice the streams that are admitted."""
+    estimator, admitted_counts = DemandEstimator(build_config()), []
+    for second in range(315):
+        is_night = second < 300
+        admitted_counts.append(0 if is_night else 2)
+        counts = [second % 4 == 0] * 2 + [0] if is_night else [4, 2, 2]
+        open_count = sum(admitted_counts[-morning_duration_s:])
+        estimator.record_report(DemandReport("a", "r0", 1.0, open_count, *counts, 0, [], []), second)
+        estimator.update(second)
+    assert 2.5 * morning_duration_s < estimator.demand.stream_count <= 4 * morning_duration_s
+
+
+def test_controller_that_restarts_in_an_outage_keeps_the_duration_of_streams(start_world):
+    world = start_world(build_config(), controller_count=1)
+    world.routers["router"] = {"attempt_count": 275, "admitted_count": 275}
+    world.run_for(200)
+    world.routers["router"] = {
+        "attempt_count": 275,
+        "refused_count": 275,
+        "admitted_count": 0,
+        "open_stream_count": 0,
+    }
+    world.restart_controllers()
+    for _ in range(200):
+        world.run_for(1)
+        assert not world.leader or world.leader.candidate.summary.needed_replicas < 6

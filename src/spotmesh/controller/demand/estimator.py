@@ -179,6 +179,10 @@ class DemandEstimator:
         """Until then, has_unreported_requests may be sampling noise."""
         return len(self._unreported_counts) == COMPARISON_LENGTH
 
+    @property
+    def steady_stream_duration_s(self) -> float | None:
+        return self._streams.get_median_duration_s() if self._streams.is_steady else None
+
     def set_config(self, config: FleetConfig) -> None:
         """Recorded reports may name a region that config lacks."""
         self._config = replace(config, regions=self._config.regions | config.regions)
@@ -197,8 +201,9 @@ class DemandEstimator:
         if report.attempt_count or report.open_stream_count:
             self._first_traffic_at = min(self._first_traffic_at, now)
 
-    def inherit_forecast(self, replica_count: float | None) -> None:
+    def inherit_forecast(self, replica_count: float | None, stream_duration_s: float | None) -> None:
         """Record the stored forecast, which replaces an earlier estimate while this process has none."""
+        self._streams.inherited_duration_s = stream_duration_s
         if self.demand is None and replica_count is not None:
             self._inherited_stream_count = replica_count * self._config.replica.rated_streams
 

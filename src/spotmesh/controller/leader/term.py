@@ -185,6 +185,7 @@ class Term:
         decisions: DecisionLog,
     ) -> LeaderSummary:
         plan, times, regions = reconciler.plan, self._outages.flapping_times, self._observer.config.regions
+        duration_s = self._observer.estimator.steady_stream_duration_s
         is_initial_fleet_ready = previous.is_initial_fleet_ready
         if plan is not None and not is_initial_fleet_ready:
             ready_count = sum(record.state == "ready" for record in self._table.records.values())
@@ -202,6 +203,7 @@ class Term:
             failure_streaks=boot_failures.export_streaks(),
             fallback_revision=boot_failures.fallback_revision,
             warnings=tuple(reconciler.list_warnings()),
+            stream_duration_s=float(f"{duration_s:.2g}") if duration_s else previous.stream_duration_s,
             flapping_slot_times={key: at for key, at in times.items() if key not in regions},
             flapping_region_times={key: at for key, at in times.items() if key in regions},
         )

@@ -65,3 +65,5 @@ class LeaderSummary(msgspec.Struct, frozen=True):
     flapping_slot_times: dict[str, float] = {}
     """By slot ID, when a replica with repeated network outages was last seen in one."""
     flapping_region_times: dict[str, float] = {}
+    stream_duration_s: float | None = None
+    """The mean, as last measured under steady traffic."""
