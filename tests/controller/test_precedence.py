@@ -181,3 +181,12 @@ def test_full_fleet_returns_a_geographys_share_after_its_stockout(start_world):
     service.run_command("stockout", {"region": "r1", "capacity_types": ["spot", "on-demand"]})
     service.run_until_settled()
     assert count_by_region(world)["r1"] >= 4
+
+
+def test_launches_that_fill_a_reservation_count_while_they_are_unanswered(start_world):
+    world = start_world(
+        build_config(4, regions=number_regions(build_region("aws", reserved_count=4))), is_converged=False
+    )
+    world.markets["r0"].calls_per_s, world.markets["r0"].call_burst = 1, 1
+    world.run_for(60)
+    assert [item.identity.offering.reservation_id for item in world.list_machines()] == ["reservation"] * 4

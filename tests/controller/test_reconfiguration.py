@@ -12,7 +12,10 @@ from spotmesh.config.live import LIVE_KEYS
 from spotmesh.config.machines import MachineTypeConfig, RegionalTypeConfig
 from spotmesh.config.policy import PolicyConfig
 from spotmesh.config.schedule import ScheduleConfig
+from spotmesh.controller.status.operation_progress import TeardownVerifier
+from spotmesh.protocol.slots import SLOT_PREFIX
 from spotmesh.providers.base import Machine
+from spotmesh.store.applied_config import AppliedSettings
 from tests.support.control_plane.market import FakeMarket
 from tests.support.control_plane.world import START_TIME, build_config
 
@@ -153,3 +156,52 @@ def test_schedule_follows_a_correction_of_the_system_clock(start_world):
     world = start_world(build_config(1, schedules={"launch": schedule}), controller_count=1)
     world.leader.observer.get_wall_time = lambda: world.now + 850
     world.run_until(lambda: len(world.list_ready_machines()) == 4, 30)
+
+
+def test_agents_return_the_applied_settings_to_a_restarted_controller(start_world):
+    world, applied, backups = (
+        start_world(build_config(), controller_count=1),
+        AppliedSettings(7, {"limits": {}}),
+        [],
+    )
+    world.leader.observer.merge_applied_settings = lambda backup: applied
+    world.run_for(2)
+    world.leader.crash()
+    world.start_controller("restarted")
+    world.controllers["restarted"].observer.merge_applied_settings = lambda item: backups.append(item) or item
+    world.run_for(2)
+    assert backups[0] == applied
+
+
+def test_agent_of_an_unconfigured_region_without_a_record_holds_up_a_teardown(start_world):
+    world = start_world(build_config(min_ready_replicas=2), controller_count=1)
+    world.checker.check_tracking = lambda: None
+    world.restart_controllers(regions={name: world.config.regions[name] for name in ("r0", "r1")})
+    for record in world.read_records():
+        if record.offering.region == "r2":
+            del world.store.values[SLOT_PREFIX + record.slot_id]
+    world.run_until(lambda: world.leader, 30)
+    world.change_settings(mode="teardown")
+    verifier = TeardownVerifier()
+
+    def is_complete():
+        return verifier.get_progress(world.leader.get_status()).is_complete
+
+    for _ in range(90):
+        world.run_for(1)
+        assert not is_complete()
+    assert any("unconfigured region r2" in item for item in world.leader.get_status().warnings)
+    for machine in world.markets["r2"].machines:
+        world.markets["r2"].end_machine(machine, "terminated by hand")
+    world.run_until(is_complete, 90)
+
+
+def test_launch_from_before_a_change_of_the_admin_token_is_not_replayed(start_world):
+    world = start_world(build_config(12, 1), is_converged=False, controller_count=1)
+    market = world.markets["r0"]
+    market.calls_per_s, market.call_burst = 0.5, 2
+    world.run_for(8)
+    world.admin_token = "another admin token"
+    world.restart_controllers()
+    world.run_until(world.is_converged, 120)
+    assert len(market.machines) == 12

@@ -6,7 +6,12 @@ from msgspec.structs import replace
 
 from spotmesh.config.base import ConfigError
 from spotmesh.config.live import extract_live_settings
-from spotmesh.store.applied_config import CONFIGURATION_KEY, ConfigFollower, SupersededSettingsError
+from spotmesh.store.applied_config import (
+    CONFIGURATION_KEY,
+    AppliedSettings,
+    ConfigFollower,
+    SupersededSettingsError,
+)
 from spotmesh.store.base import Delete, Put, read_value
 from spotmesh.store.factory import open_store
 from tests.config.test_live_settings import CONTROLLERS
@@ -72,3 +77,18 @@ async def test_process_that_cannot_use_the_settings_keeps_its_own_and_says_so(co
         await follower.store_settings(create_settings(config, 30), version)
         await wait_until(lambda: follower.config.max_replicas == 30)
         assert follower.error is None
+
+
+async def test_backup_replaces_only_older_stored_settings(config):
+    async with start_follower(config) as (follower, _):
+        version = await follower.store_settings(create_settings(config, 20), 0)
+        await wait_until(lambda: follower.config.max_replicas == 20)
+        assert (
+            follower.merge_backup(AppliedSettings(version - 1, create_settings(config, 10))).version
+            == version
+        )
+        follower.merge_backup(AppliedSettings(version + 1, create_settings(config, 30)))
+        assert not follower.is_current
+        await wait_until(lambda: follower.is_current)
+    async with start_follower(config) as (restarted_follower, _):
+        assert restarted_follower.config.max_replicas == 30

@@ -60,6 +60,7 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
         reconfigurer = Reconfigurer(observer, providers, candidate.run)
         follower = ConfigFollower(config, store, reconfigurer.adopt_config)
         observer.is_config_current = lambda: follower.is_current
+        observer.merge_applied_settings = follower.merge_backup
 
         def build_own_status() -> ServiceStatus:
             status = build_status(observer, name, candidate.summary)

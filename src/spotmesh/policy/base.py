@@ -89,8 +89,10 @@ class Snapshot(msgspec.Struct, frozen=True):
     """While demand is None, a rough estimate of its stream_count."""
     wall_time: float | None = None
     """The system clock, for schedules, if it may differ from `now`, which never steps."""
-    has_closing_reserved_slot: bool = False
-    """A machine in a reservation is draining or terminating, so a launch there will soon be possible."""
+    full_reservations: Set[Offering] = frozenset()
+    """Every machine in them has a slot, and none is about to be freed."""
+    failing_reservations: Set[Offering] = frozenset()
+    """Their last launch was refused or did not boot, so the machines that seem free may be broken."""
 
 
 class Launch(msgspec.Struct, frozen=True):

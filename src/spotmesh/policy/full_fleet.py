@@ -15,6 +15,10 @@ FULL_FLEET_DELAY_S = 5.0
 """A fleet frees slots for the floor once it has been full for this long. A refusal may free one sooner."""
 
 
+def _count_reserved_replicas(snapshot: Snapshot) -> int:
+    return sum(item.state == "ready" for item in snapshot.replicas if item.offering.reservation_id)
+
+
 class SlotKeeper:
     def __init__(self, config: FleetConfig, topology: Topology, requirements: FleetRequirements) -> None:
         self._config = config
@@ -25,6 +29,8 @@ class SlotKeeper:
         self.reserves_region_slots = False
         """Slots were freed for the regions that the floor lacks, and stay free until those have replicas."""
         self._full_since: float | None = None
+        self._reserved_count_before_retirement = 0
+        """The ready replicas in reservations when a replacement last retired one."""
 
     def use_reserved_slots(
         self, draft: FleetDraft, meet_requirement: Callable[[FleetDraft, Requirement], None]
@@ -91,8 +97,15 @@ class SlotKeeper:
 
     def free_slot_for_successor(self, draft: FleetDraft, snapshot: Snapshot, demand_units: float) -> None:
         """Continue a replacement for which max_replicas or a full reservation leaves no slot."""
-        if not draft.outdated_replicas or draft.retirements:
+        if not draft.outdated_replicas:
+            self._reserved_count_before_retirement = 0
             return
+        if not draft.retirements:
+            self._retire_for_successor(draft, snapshot, demand_units)
+        if draft.retirements:
+            self._reserved_count_before_retirement = _count_reserved_replicas(snapshot)
+
+    def _retire_for_successor(self, draft: FleetDraft, snapshot: Snapshot, demand_units: float) -> None:
         if draft.ready.total >= self._config.max_replicas:
             reason, outdated = "frees a slot at max_replicas for a successor", draft.outdated_replicas
             current = [(pool, items[-1]) for pool, items in enumerate(draft.ready_replicas) if items]
@@ -121,16 +134,18 @@ class SlotKeeper:
         The demand gives way only if no region has other machines, since a stockout will end.
         """
         topology = self._topology
-        if draft.starting_replicas or draft.has_unanswered_launches or snapshot.has_closing_reserved_slot:
+        if draft.starting_replicas or draft.has_unanswered_launches:
             return []
+        offerings = snapshot.full_reservations
+        if _count_reserved_replicas(snapshot) >= self._reserved_count_before_retirement:
+            # The launches may fail on any machine, so only one is given up to find out.
+            offerings = offerings | snapshot.failing_reservations
         can_buy = can_buy_machines(self._config, snapshot.cordoned_regions)
         spare_units = draft.ready.units - demand_units if can_buy else math.inf
         return [
             (pool, replica)
             for pool, replica in draft.outdated_replicas
-            if pool in topology.reserved_counts
-            and replica.offering.region not in snapshot.cordoned_regions
-            and topology.units[pool] <= spare_units
+            if replica.offering in offerings and topology.units[pool] <= spare_units
         ]
 
     def free_slots_for_residents(self, draft: FleetDraft, max_count: int) -> None:

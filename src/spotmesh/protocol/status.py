@@ -212,6 +212,10 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Those in the state `ready`."""
     replicas_by_region: dict[str, int] = {}
     """Open slot records by region, including regions that the configuration no longer has."""
+    overdue_terminations_by_revision: dict[str, int] = {}
+    """Those of replicas_by_revision that have been `terminating` for over 45 s."""
+    unconfigured_agents: dict[str, int] = {}
+    """By a region that the configuration lacks, the agents that report from it without a slot record."""
     controller_urls: dict[str, str] = {}
     """Where each controller serves the dashboard."""
     has_unreported_requests: bool = False

@@ -58,11 +58,25 @@ class ConfigFollower:
         """adopt raises ConfigError if it has changed nothing."""
         self.config = file_config
         self.error: str | None = None
-        self.is_current = False
-        """The store is being watched, and its newest settings have been adopted or refused."""
+        self._is_watching = False
         self._store = store
         self._adopt = adopt
         self._applied = AppliedSettings()
+        self._backup = AppliedSettings()
+        """The newest copy from outside the store."""
+        self._backup_changed = asyncio.Event()
+
+    @property
+    def is_current(self) -> bool:
+        """Whether the store is being watched, and the newest known settings have been adopted or refused."""
+        return self._is_watching and self._applied.version >= self._backup.version
+
+    def merge_backup(self, backup: AppliedSettings) -> AppliedSettings:
+        """Return the newest known settings. If that is backup, it is written back to the store."""
+        if backup.version > max(self._applied.version, self._backup.version):
+            self._backup = backup
+            self._backup_changed.set()
+        return max(self._applied, self._backup, key=lambda each: each.version)
 
     def build_report(self) -> ConfigReport:
         return ConfigReport(convert_to_document(self.config), self._applied.version, self.error)
@@ -88,6 +102,22 @@ class ConfigFollower:
                 return applied.version
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._restore_backups())
+            tasks.create_task(self._follow_store())
+
+    async def _restore_backups(self) -> None:
+        while True:
+            await self._backup_changed.wait()
+            self._backup_changed.clear()
+            while self._backup.version > self._applied.version:
+                with contextlib.suppress(StoreUnavailableError):
+                    value = await read_value(self._store, CONFIGURATION_KEY)
+                    if _decode_settings(value).version < self._backup.version:
+                        await self._replace_value(value, self._backup)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _follow_store(self) -> None:
         end_key = get_prefix_end(CONFIGURATION_KEY)
         while True:
             with contextlib.suppress(StoreUnavailableError):
@@ -95,7 +125,7 @@ class ConfigFollower:
                 await self._handle_value(result.entries[0].value if result.entries else None)
                 async for changes in self._store.watch_range(CONFIGURATION_KEY, end_key, result.revision):
                     await self._handle_value(changes[-1].value)
-            self.is_current = False
+            self._is_watching = False
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _handle_value(self, value: bytes | None) -> None:
@@ -103,10 +133,10 @@ class ConfigFollower:
         if stored.version < self._applied.version:
             await self._replace_value(value, self._applied)
         elif stored.version > self._applied.version:
-            self.is_current = False
+            self._is_watching = False
             await self._adopt_settings(stored.settings)
             self._applied = stored
-        self.is_current = True
+        self._is_watching = True
 
     async def _replace_value(self, value: bytes | None, applied: AppliedSettings) -> bool:
         write = Put(CONFIGURATION_KEY, msgspec.json.encode(applied))

@@ -24,6 +24,7 @@ from spotmesh.controller.status.history import StatusHistory
 from spotmesh.protocol.settings import merge_settings
 from spotmesh.protocol.status import OperatorSettings, SettingsChange
 from spotmesh.runtime.admin import AdminError, call_admin, serve_admin
+from spotmesh.store.applied_config import AppliedSettings
 from spotmesh.store.base import Put, StoreUnavailableError
 from tests.support.control_plane.store import FakeStore
 from tests.support.control_plane.world import build_config
@@ -110,7 +111,9 @@ def test_agents_restore_the_settings_after_the_loss_of_the_store_and_all_control
 def test_settings_backup_with_another_signature_is_ignored(start_world):
     world = start_world(build_config())
     signer = SettingsSigner(world.config.name, "another token")
-    world.list_machines()[0].settings_backup = signer.sign_settings(OperatorSettings("teardown", version=9))
+    world.list_machines()[0].settings_backup = signer.sign_settings(
+        OperatorSettings("teardown", version=9), AppliedSettings()
+    )
     world.run_for(5)
     assert world.leader.get_status().settings.mode == "running"
 

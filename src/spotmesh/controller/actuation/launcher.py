@@ -22,6 +22,7 @@ from spotmesh.controller.state.decisions import DecisionLog
 from spotmesh.controller.state.table import SlotTable
 from spotmesh.policy.base import Launch, MarketEvent
 from spotmesh.policy.topology import list_offerings
+from spotmesh.protocol.slot_credentials import requires_credential
 from spotmesh.protocol.slots import Offering, SlotRecord
 from spotmesh.providers.base import (
     LaunchNotFoundError,
@@ -329,7 +330,9 @@ class Launcher:
         """A restored backup's launch may be old, or not fit beside the machines that agents' reports add."""
         if pending.queued_at - pending.record.created_at > MAX_REPLAY_AGE_S:
             return False
-        observer = self._observer
+        observer, slot_id = self._observer, pending.record.slot_id
+        if requires_credential(slot_id) and not observer.slot_ids.is_issued(slot_id):
+            return False  # The admin token has changed, so the machine would get a wrong credential.
         return observer.has_agent_reports() and len(self._table.records) <= observer.config.max_replicas
 
     def _has_other_market(self, region: str) -> bool:

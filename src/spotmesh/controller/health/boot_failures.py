@@ -76,8 +76,19 @@ class BootFailures:
         if record.slot_id not in self._failed_slot_ids:
             self._failed_slot_ids.add(record.slot_id)
             self._decisions.record("failed", cause, record.offering, slot_id=record.slot_id)
-            for offering in (None, *self._list_zone_offerings(record.offering)):
+            if not self._may_have_broken_host(record):
+                self._extend_streak(record, None, cause)
+            for offering in self._list_zone_offerings(record.offering):
                 self._extend_streak(record, offering, cause)
+
+    def _may_have_broken_host(self, record: SlotRecord) -> bool:
+        """Whether a reservation's only failing machine may be one on which fallback_revision fails too."""
+        return (
+            bool(record.offering.reservation_id)
+            and record.revision != self.fallback_revision
+            and (self.fallback_revision, record.offering) in self._streaks
+            and len(self._failed_slot_ids) == 1
+        )
 
     def record_end(self, record: SlotRecord, failure: str | None) -> None:
         """Record that the market reports a machine gone, with the market's reason if it gave one."""
@@ -125,7 +136,7 @@ class BootFailures:
         elif is_serving and len({record.offering.region for record in proven}) >= min_regions:
             self.fallback_revision = revision
         if is_serving:
-            streaks = self._get_offering_streaks(revision)
+            streaks = self.get_offering_streaks(revision)
             failure_counts = {
                 describe_pool(item): streaks[item].machine_count
                 for item in self.list_fallback_offerings(revision)
@@ -164,14 +175,14 @@ class BootFailures:
 
     def list_fallback_offerings(self, revision: str) -> list[Offering]:
         """Return the offerings in which `revision` fails to boot, and fallback_revision does not."""
-        streaks = self._get_offering_streaks(revision)
-        return sorted(streaks.keys() - self._get_offering_streaks(self.fallback_revision or revision).keys())
+        streaks = self.get_offering_streaks(revision)
+        return sorted(streaks.keys() - self.get_offering_streaks(self.fallback_revision or revision).keys())
 
     def get_restrictions(
         self, revision: str, available_offerings: Set[Offering], records: Mapping[str, SlotRecord]
     ) -> Restrictions:
         """`available_offerings` are those that are usable and did not refuse their last launch."""
-        restrictions, streaks = Restrictions(), self._get_offering_streaks(revision)
+        restrictions, streaks = Restrictions(), self.get_offering_streaks(revision)
         if not streaks:
             return restrictions
         if available_offerings <= streaks.keys():
@@ -231,7 +242,7 @@ class BootFailures:
             return 1
         return sys.maxsize if max(ages_s) > 2 * (streak.failed_at - streak.launched_at) else 0
 
-    def _get_offering_streaks(self, revision: str) -> dict[Offering, FailureStreak]:
+    def get_offering_streaks(self, revision: str) -> dict[Offering, FailureStreak]:
         """Failures in two zones also apply to the region's other zones, which share its image and network."""
         streaks = {
             offering: streak

@@ -83,15 +83,8 @@ class SnapshotBuilder:
         launch_limit = max(self._slot_limit.count_free_slots(now) - len(lost_launches), 0)
         if self._slot_limit.has_unknown_launches(inputs.previous_plan, now) or settings.mode != "running":
             launch_limit = 0
-        # A canary's replica leaves a reservation once the policy launches there, so it closes none.
-        occupants = [
-            record
-            for record in self._table.records.values()
-            if record.offering.reservation_id
-            and (record.revision not in inputs.unplanned_revisions or record.state not in ACTIVE_STATES)
-        ]
-        free_counts = count_free_reserved_slots(self._config, occupants)
-        usable_offerings -= {offering for offering, count in free_counts.items() if count <= 0}
+        occupied, full, failing = self._classify_reservations(inputs, usable_regions)
+        usable_offerings -= occupied
         snapshot = Snapshot(
             now=now,
             wall_time=observer.get_wall_time(),
@@ -103,16 +96,42 @@ class SnapshotBuilder:
             launch_limit=min(launch_limit, restrictions.launch_limit),
             is_paused=settings.mode != "running",
             cordoned_regions=settings.cordoned_regions,
-            has_closing_reserved_slot=any(
-                record.state not in ACTIVE_STATES and record.offering.region in usable_regions
-                for record in occupants
-            ),
+            full_reservations=full,
+            failing_reservations=failing,
             overflow=observer.overflow.get_overflow(),
             prices={
                 key: price for feed in observer.price_feeds.values() for key, price in feed.prices.items()
             },
         )
         return snapshot, restrictions
+
+    def _classify_reservations(
+        self, inputs: PassInputs, usable_regions: set[str]
+    ) -> tuple[set[Offering], set[Offering], set[Offering]]:
+        """Return those without a free machine, Snapshot.full_reservations and .failing_reservations."""
+        # The policy would not count a launch in an occupied offering.
+        # A canary's replica leaves a reservation once the policy launches there, so it occupies none.
+        occupants = [
+            record
+            for record in self._table.records.values()
+            if record.offering.reservation_id
+            and record.offering.region in usable_regions
+            and record.state != "launching"
+            and (record.revision not in inputs.unplanned_revisions or record.state not in ACTIVE_STATES)
+        ]
+        free_counts = count_free_reserved_slots(self._config, occupants)
+        occupied = {offering for offering, count in free_counts.items() if count <= 0}
+        if any(
+            item.state not in ACTIVE_STATES and not self._observer.is_termination_overdue(item)
+            for item in occupants
+        ):
+            return occupied, set(), set()
+        offerings = (
+            self._boot_failures.get_offering_streaks(inputs.launch_revision).keys()
+            | self._launcher.refusals.times
+        )
+        failing = {item for item in free_counts if item in offerings and item.region in usable_regions}
+        return occupied, occupied - failing, failing
 
     def _build_restrictions(self, inputs: PassInputs, available_offerings: set[Offering]) -> Restrictions:
         observer, records, revision = self._observer, self._table.records, inputs.launch_revision

@@ -25,8 +25,10 @@ from spotmesh.controller.state.slot_ids import SlotIds
 from spotmesh.controller.state.tombstones import Tombstones
 from spotmesh.protocol.control import AgentReport, DemandReport, MachineIdentity
 from spotmesh.protocol.slots import SlotRecord
+from spotmesh.protocol.status import OperatorSettings
 from spotmesh.providers.base import CloudProvider, Machine
 from spotmesh.providers.prices import PriceSource
+from spotmesh.store.applied_config import AppliedSettings
 from spotmesh.store.base import Store
 
 UPDATE_INTERVAL_S = 1.0
@@ -35,8 +37,11 @@ CONNECT_PERIOD_S = 3.0
 STALL_DURATION_S = 2.5
 """A longer gap between two updates means that this process was paused or starved."""
 FIRST_LISTING_TIMEOUT_S = 15.0
+TERMINATION_TIMEOUT_S = 45.0
+"""Longer than a static host waits for its agent to exit."""
 CLOSED_SLOT_RETENTION_S = 35.0
 """Longer than a listing lags, and short enough to adopt a machine whose record was deleted by mistake."""
+_EMPTY_BACKUP = OperatorSettings(), AppliedSettings()
 
 
 def _select_figure(reported: float | None, configured: float) -> float:
@@ -75,6 +80,9 @@ class Observer:
         self._set_providers(providers)
         self._market_replacements: asyncio.Queue[None] = asyncio.Queue()
         self.is_config_current: Callable[[], bool] = lambda: True
+        self.merge_applied_settings: Callable[[AppliedSettings], AppliedSettings] = lambda backup: backup
+        self._unconfigured_reports: dict[str, tuple[str, float]] = {}
+        """By slot ID, the region and report time of an agent that has neither a record nor a market."""
         self.region_losses = RegionLosses(self.registry, self.routers, self.markets)
         self.authenticator = ReportAuthenticator(
             self.slot_ids, self.mirror, self.record_times, self.registry, self.markets, get_time
@@ -208,6 +216,23 @@ class Observer:
         is_starting = self.get_time() - self.started_at < LINK_TIMEOUT_S
         return is_starting or record.revision in self.reachability.unlinked_revisions
 
+    def count_unconfigured_agents(self) -> Counter[str]:
+        """Count by region the agents that report without a record, from a region that config lacks."""
+        oldest_time = self.get_time() - CLOSED_SLOT_RETENTION_S
+        self._unconfigured_reports = {
+            slot_id: (region, time)
+            for slot_id, (region, time) in self._unconfigured_reports.items()
+            if time > oldest_time and region not in self.markets
+        }
+        return Counter(region for region, _ in self._unconfigured_reports.values())
+
+    def is_termination_overdue(self, record: SlotRecord) -> bool:
+        """Then its host or API does not answer, and nothing should wait for its slot."""
+        return (
+            record.state == "terminating"
+            and self.get_time() - record.state_changed_at > TERMINATION_TIMEOUT_S
+        )
+
     def count_reporting_agents(self) -> int:
         now = self.get_time()
         return sum(agent.is_reporting(now) for agent in self.registry.agents.values())
@@ -268,11 +293,17 @@ class Observer:
         self.closed_slots.add_record(record)
 
     def record_agent_report(self, connection: AgentConnection, report: AgentReport) -> None:
-        if self.authenticator.authenticate_report(report) and not self._is_unknown_machine(report.identity):
-            self.registry.record_report(connection, report)
-        if settings := self._signer.read_backup(report.settings_backup):
+        identity = report.identity
+        if self.authenticator.authenticate_report(report):
+            if not self._is_unknown_machine(identity):
+                self.registry.record_report(connection, report)
+            elif identity.offering.region not in self.markets:
+                self._unconfigured_reports[identity.slot_id] = identity.offering.region, self.get_time()
+        settings, applied = self._signer.read_backup(report.settings_backup) or _EMPTY_BACKUP
+        if settings.version:
             self.mirror.apply_settings(settings)
-        self.registry.settings_backup = self._signer.sign_settings(self.mirror.settings)
+        applied = self.merge_applied_settings(applied)
+        self.registry.settings_backup = self._signer.sign_settings(self.mirror.settings, applied)
         record = self.mirror.records.get(report.identity.slot_id)
         if record is not None:
             self.registry.send_directive(record)
@@ -308,7 +339,8 @@ class Observer:
             while True:
                 await asyncio.sleep(UPDATE_INTERVAL_S)
                 self._observing_since, self._updated_at = self.get_observation_start(), self.get_time()
-                self.estimator.inherit_forecast(self.mirror.summary.needed_replicas)
+                summary = self.mirror.summary
+                self.estimator.inherit_forecast(summary.needed_replicas, summary.stream_duration_s)
                 self.estimator.update(
                     self.get_time(),
                     self._compute_stream_slowdown(),

@@ -84,6 +84,12 @@ def build_status(
             Counter(record.revision for record in mirror.records.values() if record.state == "ready")
         ),
         replicas_by_region={name: len(records) for name, records in records_by_region.items()},
+        overdue_terminations_by_revision=dict(
+            Counter(
+                item.revision for item in mirror.records.values() if observer.is_termination_overdue(item)
+            )
+        ),
+        unconfigured_agents=dict(observer.count_unconfigured_agents()),
         controller_urls={
             name: get_admin_url(item.admin_address, config.security)
             for name, item in config.controllers.items()
@@ -200,6 +206,11 @@ def _list_warnings(observer: Observer, status: ServiceStatus) -> list[str]:
         warnings.append(
             f"machines may run in unconfigured regions: {', '.join(sorted(unknown_regions))}; "
             "terminate them in the cloud, then `spotmesh cordon` the region to close their records"
+        )
+    for name, count in status.unconfigured_agents.items():
+        warnings.append(
+            f"{count} machines run without records in the unconfigured region {name}; "
+            "`spotmesh apply` a file that has it, or terminate them in the cloud"
         )
     if mirror.damaged_slot_ids:
         warnings.append(f"slot records cannot be decoded: {', '.join(sorted(mirror.damaged_slot_ids))}")

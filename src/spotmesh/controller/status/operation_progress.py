@@ -1,6 +1,7 @@
 """How far a cordon, a rollout or a teardown has come, judged from the leader's status."""
 
 import math
+from collections import Counter
 from typing import NamedTuple
 
 from spotmesh.controller.health.boot_failures import SUSPENSION_WARNING
@@ -26,8 +27,9 @@ def get_cordon_progress(status: ServiceStatus, region: str) -> Progress:
 
 def get_rollout_progress(status: ServiceStatus, revision: str) -> Progress:
     """Complete once no other revision remains, and the new one serves."""
-    slot_count = max(sum(status.replicas_by_revision.values()), status.ready_replicas)
-    current_count = status.replicas_by_revision.get(revision, 0)
+    # A stopped host keeps its record, but never serves from it again.
+    counts = Counter(status.replicas_by_revision) - Counter(status.overdue_terminations_by_revision)
+    slot_count, current_count = max(counts.total(), status.ready_replicas), counts[revision]
     # Demand that no launched machine will cover, as at max_replicas, is not the rollout's concern.
     launched_count = status.ready_replicas + status.replicas.get("loading", 0)
     needed_count = min(math.ceil(status.needed_replicas or 0), launched_count)
@@ -63,6 +65,11 @@ class TeardownVerifier:
         if slot_count := sum(status.replicas.values()):
             self._empty_since = None
             return Progress(False, f"{slot_count} machines remain.")
+        if status.unconfigured_agents:
+            self._empty_since, names = None, ", ".join(status.unconfigured_agents)
+            return Progress(
+                False, f"Machines run in unconfigured regions: {names}. Terminate them in the cloud."
+            )
         if self._empty_since is None or self._empty_since[0] != status.source_name:
             self._empty_since = (status.source_name, status.time)
         earliest_listing_time = self._empty_since[1] + MAX_LISTING_DELAY_S
