@@ -396,6 +396,8 @@ class FakeNode:
 
 
 class FakePeers:
+    names_with_other_token = frozenset()
+
     def __init__(self, world, name):
         self._world, self._name = world, name
         self._moved_addresses = dict(world.moved_addresses)

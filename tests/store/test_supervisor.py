@@ -94,6 +94,21 @@ async def test_tls_admits_nodes_and_refuses_replicas(tmp_path):
                 await recover_store(peers, cluster.names, None)
 
 
+async def test_member_with_a_new_cluster_token_names_the_others_and_joins_once_they_have_it(tmp_path):
+    async with SupervisedCluster(tmp_path) as cluster:
+        first_name, *other_names = cluster.names
+        (token_file := tmp_path / "new-token").write_text("x" * 32)
+        cluster.security = msgspec.structs.replace(cluster.security, cluster_token_file=str(token_file))
+        cluster.kill_members(first_name)
+        cluster.start_members(first_name)
+        await cluster.wait_for_unready_reason(first_name, f"restart {', '.join(other_names)} with this")
+        assert "recover-store" not in (await cluster.get_status(first_name))["unready_reason"]
+        for name in other_names:
+            cluster.kill_members(name)
+            cluster.start_members(name)
+        await cluster.wait_until_ready()
+
+
 async def test_untested_etcd_version_is_refused_by_name(tmp_path):
     executable = tmp_path / "etcd"
     executable.write_text("#!/bin/sh\necho 'etcd Version: 3.3.25'\n")

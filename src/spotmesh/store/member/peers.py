@@ -5,6 +5,7 @@ import contextlib
 import hmac
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from http import HTTPStatus
 from typing import Any, TypeVar
 
 import aiohttp
@@ -40,6 +41,8 @@ class Peers:
     def __init__(self, config: EtcdConfig, credentials: Credentials) -> None:
         self._addresses = {name: member.supervisor_address for name, member in config.members.items()}
         self._context = credentials.client_context
+        self.names_with_other_token: set[str] = set()
+        """The supervisors that have rejected the cluster token in their last call."""
         self._session = aiohttp.ClientSession(
             headers={"Authorization": _get_authorization(credentials)},
             raise_for_status=True,
@@ -79,6 +82,7 @@ class Peers:
     ) -> T | None:
         # The path names the receiver, so a wrong address cannot make one member report for two.
         url = f"https://{self._addresses[name]}/{name}/{call_name}"
+        self.names_with_other_token.discard(name)
         try:
             async with self._session.post(
                 url,
@@ -89,6 +93,8 @@ class Peers:
             ) as response:
                 return msgspec.json.decode(await response.read(), type=reply_type)
         except (aiohttp.ClientResponseError, aiohttp.ClientSSLError, msgspec.DecodeError) as error:
+            if isinstance(error, aiohttp.ClientResponseError) and error.status == HTTPStatus.UNAUTHORIZED:
+                self.names_with_other_token.add(name)
             logger.warning("call %r to the supervisor of %s failed: %s", call_name, name, error)
         except (aiohttp.ClientError, OSError) as error:
             logger.debug("the supervisor of %s is unreachable: %r", name, error)

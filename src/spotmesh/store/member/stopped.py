@@ -107,7 +107,10 @@ class StoppedMember:
                 case decision.Wait(reason, may_need_operator):
                     for name, fault in describe_disk_faults(decision.get_disks(reports)).items():
                         reason += f"; {name}: {fault}"
-                    if may_need_operator:
+                    if names := sorted(self._peers.names_with_other_token):
+                        reason += f"; restart {', '.join(names)} with this member's cluster token"
+                        interval_s = POLL_INTERVAL_S
+                    elif may_need_operator:
                         reason += f"; {RECOVERY_ADVICE.format(name=self._state.name)}"
                         interval_s = POLL_INTERVAL_S
                     self._state.set_wait_reason(
