@@ -78,6 +78,8 @@ def _print_outcome(recovery: "ShardRecovery", headers: dict[int, "Header"]) -> N
     layout, plan = recovery.layout, recovery.plan
     for index, shard in sorted(layout.shards.items()):
         owner_index = find_owner(plan.owners, index)
+        if owner_index is None:
+            owner_index = layout.find_final_import(index)
         if header := headers.get(index):
             if shard.log_head is None and not recovery.is_discarded(index):
                 typer.echo(f"Warning: the store of shard {index} held no log, so no earlier ID is known.")

@@ -129,7 +129,8 @@ class Importer:
             return True
         parent = self._parent = self._parent or self._create_parent_reader(record)
         await parent.catch_up([record.checkpoint])
-        self._check_shard_count(record, parent)
+        if not parent.halt_reason:
+            self._check_shard_count(record, parent)
         is_unsealed = parent.head.shard_count == record.parent_shard_count and not parent.halt_reason
         self._on_progress(is_unsealed and parent.is_current, generation)
         self.reason = f"importing IDs from shard {parent.head.shard_index}"
