@@ -3,17 +3,19 @@
 import collections
 import itertools
 import math
+import time
 from collections.abc import Callable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
+from spotmesh.ledger.admitted_ids import RENEWAL_INTERVAL_SHARE
 from spotmesh.ledger.claims import ClaimTable
 from spotmesh.ledger.format import NEEDS_CONFIRMATION, TOKEN, Records, build_records
 from spotmesh.ledger.log import RequestLog, join_tokens
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.timing import SUSPICION_TICKS
-from spotmesh.ledger.verdicts import PendingCommits, PendingConfirmations, judge_records
+from spotmesh.ledger.verdicts import PendingCommits, PendingConfirmations, judge_records, record_admitted_ids
 from spotmesh.protocol.ledger import REVOCATION_BIT, Checkpoint, Verdict
 
 _GRANTED, _IN_PROGRESS, _UNAVAILABLE, _PENDING = map(
@@ -88,6 +90,7 @@ class OpenAttempts:
         self.claim_counts: collections.Counter[int] = collections.Counter()
         self.commit_counts: collections.Counter[int] = collections.Counter()
         self._log = log
+        self._renewal_time = -math.inf
 
     def list_votes(self) -> list[bool]:
         """Return for each responsive worker whether it has selected this server."""
@@ -130,8 +133,18 @@ class OpenAttempts:
         sessions = [item for item in self.sessions if item.unanswered_claims and self._is_verified(item)]
         return AttemptBatch([(session, session.unanswered_claims) for session in sessions])
 
-    def judge_batch(self, batch: AttemptBatch) -> NDArray[np.uint8]:
-        return judge_records(self._log, batch.records, self.list_pending_commits(), self.list_confirmations())
+    def judge_batch(self, batch: AttemptBatch, are_claims: bool = False) -> NDArray[np.uint8]:
+        pending = self.list_pending_commits(), self.list_confirmations()
+        return judge_records(self._log, batch.records, *pending, are_claims=are_claims)
+
+    def renew_admitted_ids(self) -> None:
+        """Call regularly. It acts once per RENEWAL_INTERVAL_SHARE of the retention."""
+        log, now = self._log, time.monotonic()
+        if now >= self._renewal_time:
+            self._renewal_time = now + RENEWAL_INTERVAL_SHARE * log.retention_ms / 1000
+            log.admitted_ids.drop_before(log.batches.first_position - 1)
+            tokens = self.claims.tokens
+            record_admitted_ids(log, build_records(tokens, list(tokens.values())), are_new=False)
 
     def answer_commits(self, batch: AttemptBatch, verdicts: NDArray[np.uint8]) -> None:
         """A commit whose verdict is UNAVAILABLE or PENDING stays open."""
@@ -149,6 +162,7 @@ class OpenAttempts:
     def answer_claims(
         self, batch: AttemptBatch, log_verdicts: NDArray[np.uint8], get_writer_verdict: GetVerdict | None
     ) -> None:
+        record_admitted_ids(self._log, batch.records, are_new=True)
         replies = []
         for session, keys, codes in batch.split_verdicts(log_verdicts):
             claim_codes = _acquire_claims(session, keys, codes)

@@ -10,6 +10,7 @@ import random
 
 from msgspec.structs import replace
 
+from spotmesh.ledger.admitted_ids import AdmittedIds
 from spotmesh.ledger.clocks import Clock, WallClocks
 from spotmesh.ledger.confirmations import Tokens, UnconfirmedCommits, split_bitmap_rows
 from spotmesh.ledger.format import (
@@ -49,6 +50,7 @@ class LogView:
         self.index = Index(self.retention_ms, self._rng.getrandbits(64))
         self.batches = RetainedBatches()
         self.unconfirmed = UnconfirmedCommits()
+        self.admitted_ids = AdmittedIds()
         self.is_loaded = False
         self.is_current = False
         """False after a conflict or a failed call, until a read has reached the head."""
@@ -149,6 +151,7 @@ class LogView:
         self.head = header
         if self.is_watermark_provisional:
             self._recovery_read_ms = self._get_monotonic_ms()
+            self.admitted_ids = AdmittedIds()  # Lost batches may have completed them.
         if len(records):
             self.last_commit = header.get_checkpoint()
             if self.is_loaded:

@@ -127,6 +127,7 @@ class LedgerService:
                 is_success = await self._run_store_step()
                 self._update_state()
                 self.attempts.drop_stored_confirmations()
+                self.attempts.renew_admitted_ids()
                 self._reply_throttle.interval_s = CLAIM_REPLY_SHARE * self.status.request_interval_ms / 1000
                 self._reply_throttle.run_now()
                 interval_s = FULL_STORE_RETRY_INTERVAL_S if self.health.is_full else APPEND_INTERVAL_S
@@ -325,7 +326,7 @@ class LedgerService:
         """Also send the verdicts on commits, so that a worker gets both kinds in one write."""
         if self._can_answer() and len((batch := self.attempts.select_claims()).records):
             self.attempts.update_router_clocks()
-            verdicts = self.attempts.judge_batch(batch)
+            verdicts = self.attempts.judge_batch(batch, are_claims=True)
             self._update_state()
             get_writer_verdict = None if self.log.is_writer else self.forwarder.claims.get_verdict
             self.attempts.answer_claims(batch, verdicts, get_writer_verdict)

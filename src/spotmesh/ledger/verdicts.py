@@ -9,6 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from spotmesh.ledger.admitted_ids import MIN_AGE_SHARE
 from spotmesh.ledger.confirmations import Tokens
 from spotmesh.ledger.format import (
     TIME_MS,
@@ -29,6 +30,7 @@ from spotmesh.protocol.ledger import (
 
 CONFIRMATION_TIMEOUT_MS = 2000
 """For this long after a commit, a duplicate's verdict waits for the confirmation."""
+_UNRELATED_TOKEN = REVOCATION_BIT - 1
 
 PendingCommits = Sequence[dict[int, bytes]]
 """Each worker's unanswered commits, from token to encoded key."""
@@ -41,10 +43,13 @@ def judge_records(
     records: Records,
     pending_commits: PendingCommits = (),
     confirmations: PendingConfirmations = (),
+    *,
+    are_claims: bool = False,
 ) -> NDArray[np.uint8]:
     """Judge by the batches applied so far. UNAVAILABLE means that the ID may be appended.
 
     confirmations and the revocations in pending_commits count too, even before their append.
+    Unless are_claims, an ID may have become too old since its claim; see admitted_ids.py.
     """
     tokens, times_ms = log.index.find_tokens(records), records[:, TIME_MS]
     verdicts = np.full(len(records), Verdict.UNAVAILABLE, np.uint8)
@@ -53,6 +58,10 @@ def judge_records(
     for now_ms in {*wall_times_ms, *log.wall_clocks.get_readings_ms()}:
         is_current |= (times_ms >= max(1, now_ms - log.retention_ms)) & (times_ms <= now_ms + MAX_ID_LEAD_MS)
     verdicts[(times_ms > 0) & (~is_current | (times_ms < watermark_ms))] = Verdict.EXPIRED
+    if not are_claims and len(rows := np.flatnonzero(verdicts == Verdict.EXPIRED)):
+        verdicts[rows[log.admitted_ids.contains(records[rows], log.batches.first_position)]] = (
+            Verdict.UNAVAILABLE
+        )
     is_disputed = is_current & (times_ms > wall_times_ms[0] + MAX_ID_LEAD_MS)
     log.has_seen_disputed_id |= bool(is_disputed.any())
     if log.is_watermark_ahead():
@@ -69,6 +78,19 @@ def judge_records(
         is_owned = find_owned_rows(records, log.head.shard_index, log.head.shard_count)
         verdicts[~is_owned & (records[:, TOKEN] < REVOCATION_BIT)] = Verdict.MOVED
     return verdicts
+
+
+def record_admitted_ids(log: LogView, claimed_records: Records, are_new: bool) -> None:
+    """Add to log.admitted_ids the older UUIDv7s that any attempt could complete now."""
+    if log.is_prefix_missing:  # Neither the index nor the watermark covers those batches.
+        return
+    times_ms = claimed_records[:, TIME_MS]
+    max_time_ms = max(0, log.wall_clocks.get_latest_ms() - int(MIN_AGE_SHARE * log.retention_ms))
+    if len(records := claimed_records[(times_ms > 0) & (times_ms < max_time_ms)]):
+        # A claim's own token may be one that replaces the committed token.
+        records[:, TOKEN] = _UNRELATED_TOKEN
+        is_free = judge_records(log, records, are_claims=are_new) == Verdict.UNAVAILABLE
+        log.admitted_ids.add(records[is_free], log.head.position)
 
 
 def _judge_duplicates(log: LogView, tokens: Tokens, confirmations: PendingConfirmations) -> NDArray[np.uint8]:
