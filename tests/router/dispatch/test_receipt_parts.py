@@ -66,7 +66,7 @@ def test_receipts_fit_into_the_limit_and_hold_the_whole_end(end_size):
     receipt = Receipt(b"handle", finish, "c", "", True, False, 1, "r", "1", 0.0, 0.0, 0, 0, 0)
     for max_size in (*range(500, 504), *range(90_000, 90_004)):
         texts = codec.encode_receipts(receipt, binding, max_size).split(RECEIPT_SEPARATOR)
-        receipts = [codec.parse_receipt(text, binding, 0) for text in texts]
+        receipts = [codec.parse_receipt(text, binding) for text in texts]
         assert max(map(len, texts)) <= max_size
         assert b"".join(item.finish.end for item in receipts) == finish.end
         assert [item.is_part for item in receipts] == [True] * (len(texts) - 1) + [False]

@@ -3,14 +3,12 @@
 import asyncio
 import base64
 import copy
-import time
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from spotmesh.protocol.ledger import Verdict
-from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S
 from spotmesh.router.streams.resumable import MAX_COMMIT_RECONNECTS
 from tests.client.test_fetch import join_text
 from tests.client.test_moved_answers import CLIENTS, get_text
@@ -250,17 +248,13 @@ INVALID_CHANGES = [
 ]
 
 
-async def test_forged_foreign_or_expired_receipt_gets_410(tmp_path):
+async def test_forged_or_foreign_receipt_gets_410(tmp_path):
     async with start_router_pair(tmp_path) as pair:
         client = await fetch_receipt(pair)
         for change in INVALID_CHANGES:
             change(other := copy.deepcopy(client))
             await other.run_exchange(pair.second)
             assert other.get_error() == (410, "invalid_cursor")
-        with patch("spotmesh.router.dispatch.resume_api.time") as clock:
-            clock.time.return_value = time.time() + CURSOR_LIFETIME_S
-            await (other := copy.deepcopy(client)).run_exchange(pair.second)
-        assert other.get_error() == (410, "invalid_cursor")
         pair.second.dispatcher.admission.is_overloaded = lambda: True
         await client.run_exchange(pair.second)
         assert get_text(client) == SHORT_TEXT

@@ -2,6 +2,8 @@
 
 import asyncio
 import copy
+import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -126,8 +128,8 @@ async def test_cursor_of_a_removed_key_starts_no_generation(tmp_path, is_streami
         assert len(engine.requests) == 1
 
 
-async def test_removed_key_is_forgotten_with_its_last_cursor(tmp_path, monkeypatch):
-    monkeypatch.setattr("spotmesh.router.dispatch.api.CURSOR_LIFETIME_S", 0)
+async def test_removed_key_is_forgotten_after_its_retention(tmp_path, monkeypatch):
+    monkeypatch.setattr("spotmesh.router.dispatch.api.REMOVED_KEY_RETENTION_S", 0)
     async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], **NO_STALL_OPTIONS) as pair:
         client, exchange, _ = await begin_answer(pair, engine)
         remove_key(pair)
@@ -188,3 +190,21 @@ async def test_answer_with_hidden_reasoning_survives_its_router_and_its_replica(
         await exchange
         assert prefix.texts == {"reasoning_content": "secret", "content": "text0"}
         assert client.response.is_complete and b"secret" not in client.raw_body
+
+
+@pytest.mark.parametrize("is_retained", [True, False])
+@pytest.mark.parametrize("skew_s", [7200, -7200])
+async def test_answer_survives_a_router_whose_clock_is_wrong(tmp_path, monkeypatch, skew_s, is_retained):
+    """Cursors and receipts are issued by the true clock, and presented to the skewed one."""
+    clock = SimpleNamespace(time=lambda: time.time() + skew_s)
+    monkeypatch.setattr("spotmesh.router.dispatch.resume_api.time", clock)
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], **NO_STALL_OPTIONS) as pair:
+        client, exchange, generation = await begin_answer(pair, engine)
+        if is_retained:
+            await kill_router(pair.first, exchange)
+            await finish_at_second_router(pair, client, generation)
+        else:
+            await stop_answer(pair, exchange)
+            engine._script = lambda continuation: (continuation.add_text("two"), continuation.finish())
+            await client.run_exchange(pair.second)
+        assert (client.response.is_complete, client.text) == (True, "one two")

@@ -6,7 +6,6 @@ import copy
 import json
 import math
 import random
-import time
 from unittest.mock import patch
 
 import httpx2
@@ -14,7 +13,6 @@ import pytest
 
 from spotmesh.agent.session import WorkerSession
 from spotmesh.protocol.ledger import Verdict
-from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S
 from spotmesh.router.streams.stream import State
 from spotmesh.sim.tokens import count_prompt_tokens
 from tests.support.data_plane import MODEL, OTHER_API_KEY, format_request, get_expected_text, wait_until
@@ -223,17 +221,13 @@ INVALID_CHANGES = [
 ]
 
 
-async def test_forged_foreign_or_expired_cursor_gets_410_and_disturbs_nothing(tmp_path):
+async def test_forged_or_foreign_cursor_gets_410_and_disturbs_nothing(tmp_path):
     async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
         client, exchange, generation = await begin_answer(pair, engine)
         for change in INVALID_CHANGES:
             change(other := copy.deepcopy(client))
             await other.run_exchange(pair.second)
             assert other.get_error() == (410, "invalid_cursor")
-        with patch("spotmesh.router.dispatch.resume_api.time") as clock:
-            clock.time.return_value = time.time() + CURSOR_LIFETIME_S
-            await (other := copy.deepcopy(client)).run_exchange(pair.second)
-        assert other.get_error() == (410, "invalid_cursor")
         generation.finish()
         await exchange
         assert client.response.is_complete

@@ -24,7 +24,7 @@ from tests.support.data_plane import (
 )
 from tests.support.model_server import ModelServer
 from tests.support.residency import REGIONS, set_key_options
-from tests.support.router_pair import start_router_pair
+from tests.support.router_pair import ManualClient, start_router_pair
 
 LONG_ANSWER = 300
 
@@ -183,3 +183,21 @@ async def test_javascript_transport_moves_on(tmp_path):
         assert join_text(await run_in_node(pair, REQUEST | {"stream": True})) == EXPECTED_TEXT
         move_router_outside(pair.second, tmp_path)
         assert (await run_in_node(pair, REQUEST))["status"] == 421
+
+
+async def test_router_that_reaches_only_other_geographies_sends_its_clients_away(tmp_path):
+    limits = {"stall_timeout_s": 600}
+    async with start_router_pair(tmp_path, regions=REGIONS, limits=limits) as pair:
+        await pair.plane.add_replica(region="far")
+        admission = pair.first.dispatcher.admission
+        admission._history.get_weight = lambda: 1.0
+        set_key_options(pair.first.worker, tmp_path, "geography=europe")
+        client = ManualClient({"prompt": "hello", "max_tokens": 30_000, "stream": True})
+        exchange = client.start_exchange(pair.first)
+        await wait_until(lambda: client.text)
+        assert admission.get_weight() == 1
+        pair.plane.replicas[0].kill()
+        await asyncio.wait_for(exchange, 30)
+        assert (client.response.has_ended, admission.get_weight()) == (False, 0)
+        set_key_options(pair.first.worker, tmp_path, "")
+        assert admission.get_weight() == 1

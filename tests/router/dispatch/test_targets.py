@@ -2,6 +2,7 @@
 
 import pytest
 
+from spotmesh.protocol.replicas import OVERFLOW_REVISION
 from tests.support.simulated_data_plane import count_outcomes, simulate_data_plane
 
 
@@ -139,3 +140,13 @@ def test_resumes_exceed_the_budget_only_into_idle_prefill_time(tmp_path, prompt_
         plane.loop.run_for(15 * is_idle)
     assert started_count == 400 if is_idle else started_count <= 1.5 * (20 + 10) + 1
     assert count_outcomes(attempts) == {"complete": 400} or not is_idle
+
+
+def test_search_for_a_target_leaves_an_overflow_answer_under_its_own_revision(tmp_path):
+    with simulate_data_plane(tmp_path, 2, tokens_per_s=20) as plane:
+        stream = start_answers(plane, worker := plane.add_worker(), True)[0].stream
+        stream.link.update_transcripts()
+        stream.revision = OVERFLOW_REVISION
+        stream.record_cut(stream.link, was_accepted=True)
+        assert worker.resumer.targets.choose_target(stream).link.revision == "1"
+        assert stream.revision == OVERFLOW_REVISION

@@ -58,10 +58,12 @@ class PrefillScheduler:
             return (workload.is_far or is_committed) and wait_s <= max_wait_s
         if prefill_s > workload.max_prefill_s:
             return False
+        if workload.kind == "warm":
+            # Once the engine has it, a later request waits for its whole prefill, and must still be in time.
+            max_backlog_s = bounds.max_prefill_wait_s if wait_s <= BATCH_S else bounds.warm_prefill_wait_s
+            return wait_s + prefill_s <= max_backlog_s
         if wait_s <= BATCH_S:
             return True
-        if workload.kind == "warm":
-            return wait_s + prefill_s <= bounds.warm_prefill_wait_s
         if is_committed:
             return wait_s <= min(max(bounds.max_prefill_wait_s, bounds.max_delay_s), workload.max_wait_s)
         # A prompt that is late anywhere stays where its next turn will look for the cache.

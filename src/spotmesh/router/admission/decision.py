@@ -93,7 +93,9 @@ class Admission:
         return Client(partial(self.shedder.get_stream_priority, tenant, False), lambda: 2.0)
 
     def get_weight(self) -> float:
-        return self._history.get_weight()
+        """A load balancer should prefer any router that reaches the replicas of this router's keys."""
+        balancer = self._balancer
+        return 0.0 if balancer.residency.has_unserved_keys(balancer.links) else self._history.get_weight()
 
     def get_handoff_load(self) -> float:
         """Return the load that siblings compare. It falls slowly, so one low sample attracts no handoffs."""

@@ -5,7 +5,8 @@ check. Every lookup uses the current keys and regions, so a change applies to op
 journal/decisions/data-residency.md has the alternatives.
 """
 
-from collections.abc import Mapping, Set
+from collections import Counter
+from collections.abc import Iterable, Mapping, Set
 from typing import Protocol, TypeVar
 
 from spotmesh.config.service import ServiceConfig
@@ -33,6 +34,8 @@ class Residency:
         self.named_geographies: set[str] = set()
         """Those to which any key has been limited since this worker started."""
         self.router_region = ""
+        self._key_counts: Counter[tuple[str, ...]] = Counter()
+        """By the values of geographies_by_key_id."""
         self._key_ids: dict[bytes, int] = {}
         self._selections: dict[tuple[int, tuple[str, ...]], tuple[object, list[LocatedLink]]] = {}
         """By the id() of a list, which the value keeps alive."""
@@ -46,12 +49,13 @@ class Residency:
     def set_keys(self, granted_secrets: Set[bytes], keys_with_options: Mapping[bytes, ApiKey]) -> bool:
         """Apply the granted keys' limits, and return whether any of them has one."""
         for secret in self._key_ids.keys() & granted_secrets:
-            del self.geographies_by_key_id[self._key_ids.pop(secret)]
+            self._key_counts[self.geographies_by_key_id.pop(self._key_ids.pop(secret))] -= 1
         previous_count = len(self._key_ids)
         for secret, key in keys_with_options.items():
             if key.geographies is not None:
                 self._key_ids[secret], self.geographies_by_key_id[key.id] = key.id, key.geographies
                 self.named_geographies.update(key.geographies)
+                self._key_counts[key.geographies] += 1
         return len(self._key_ids) > previous_count
 
     def get_geography(self, region: str) -> str | None:
@@ -72,6 +76,14 @@ class Residency:
             f"{own_geography!r}. Send the request to a router in one of them."
         )
         return ApiError(421, "outside_geography", message)
+
+    def has_unserved_keys(self, links: Iterable[LocatedLink]) -> bool:
+        """Return whether any key that may use this router is limited to geographies without a link."""
+        own_geography = self._geography_by_region.get(self.router_region)
+        if not (limits := [limit for limit in +self._key_counts if own_geography in limit]):
+            return False
+        geographies = {self._geography_by_region.get(link.entry.region) for link in links}
+        return any(geographies.isdisjoint(limit) for limit in limits)
 
     def permits_region(self, api_key_id: int, region: str) -> bool:
         geographies = self.geographies_by_key_id.get(api_key_id)

@@ -8,6 +8,7 @@ from spotmesh.protocol.bounds import REFUSAL_DEADLINE_S, ReplicaBounds
 from spotmesh.protocol.canary import TrafficSplit
 from spotmesh.protocol.load import ClientShares
 from spotmesh.protocol.openai import CompletionRequest
+from spotmesh.protocol.replicas import OVERFLOW_REVISION
 from spotmesh.router.auth.residency import Residency
 from spotmesh.router.balancing.affinity import ConversationKeys
 from spotmesh.router.balancing.cache_warming import CacheWarmer
@@ -159,11 +160,13 @@ class Balancer:
 
     def choose_for_resume(self, stream: Stream) -> ReplicaLink | None:
         """Resumes use the slack above the limits, and so go before new requests. Evictable ones do not."""
-        if token_count := stream.token_count:
-            return self._choose_among_for_resume(
-                stream, self.list_permitted_links(stream.request), token_count
-            )
-        return self.choose_for_restart(stream)
+        if not (token_count := stream.token_count):
+            return self.choose_for_restart(stream)
+        if stream.revision == OVERFLOW_REVISION:
+            assigned_links = self.list_assigned_links(stream.request)
+            if link := self._choose_among_for_resume(stream, assigned_links, token_count):
+                return link
+        return self._choose_among_for_resume(stream, self.list_permitted_links(stream.request), token_count)
 
     def choose_for_restart(self, stream: Stream) -> ReplicaLink | None:
         """Choose as if the stream had no transcript."""

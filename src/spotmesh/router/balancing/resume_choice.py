@@ -57,7 +57,7 @@ def choose_resume_link(
             link.load.has_stream_room(request.choice_count, link.load.bounds.max_streams)
             and (stream.is_resume or link.load.has_memory_room(token_count))
             and rules.can_finish(link, request, output_count)
-            and (link.revision == stream.revision or not kept_token_count)
+            and (not kept_token_count or stream.can_continue_on(link))
         )
 
     def get_rank(link: ReplicaLink) -> tuple[bool, bool, bool, float]:

@@ -24,11 +24,13 @@ from spotmesh.router.http.connection import HttpConnection
 from spotmesh.router.http.memory_budget import WorkerMemory
 from spotmesh.router.http.request_reader import HttpRequest
 from spotmesh.router.http.responses import CORS_HEADERS, format_options_headers
-from spotmesh.router.streams.cursor import CURSOR_LIFETIME_S, CursorCodec
+from spotmesh.router.streams.cursor import CursorCodec
 from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.router.telemetry.summary import DRAINING_REASON
 
 _UNREADABLE_KEYS_REASON = "this router cannot read its API keys file"
+
+REMOVED_KEY_RETENTION_S = 3600.0
 
 
 class _RemovedKey(NamedTuple):
@@ -81,7 +83,7 @@ class Api:
         for secret in message.removed_keys:
             if (is_flex := self._keys.pop(secret, None)) is not None:
                 options = self._keys_with_options.get(secret)
-                removed_keys[secret] = _RemovedKey(now + CURSOR_LIFETIME_S, is_flex, options)
+                removed_keys[secret] = _RemovedKey(now + REMOVED_KEY_RETENTION_S, is_flex, options)
                 removed_keys.move_to_end(secret)
                 self._dispatcher.balancer.discard_prompts(describe_key(secret).id)
         for secret in message.keys | message.removed_keys:

@@ -51,7 +51,7 @@ class Evacuator:
         cause = "link_silent" if link.health.silent_s > SILENCE_TIMEOUT_S else "stalled"
         if (
             link.health.silent_s > SILENCE_EVACUATION_S
-            and self._resumer.is_isolated()
+            and self._resumer.is_isolated(stream)
             and stream.release_client()
         ):
             return

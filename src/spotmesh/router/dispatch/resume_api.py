@@ -181,7 +181,7 @@ class ResumeApi:
         if key is None or request.version != "1.1":
             raise ApiError(*INVALID_CURSOR)
         binding = create_binding(request.secret, request.request_id, request.endpoint, b"")
-        receipt = self._codec.parse_receipt(request.body, binding, time.time())
+        receipt = self._codec.parse_receipt(request.body, binding)
         if not dispatcher.can_commit(key):
             return errors.LEDGER_UNAVAILABLE
         completion = CompletionRequest(

@@ -125,7 +125,7 @@ class Resumer:
     def continue_from_client(self, stream: Stream) -> None:
         """Resume a reconnected stream whose answer no reachable replica retains."""
         stream.failures = FailureHistory()
-        if self.is_isolated():
+        if self.is_isolated(stream):
             stream.fail_locally(errors.NO_REPLICAS)
         else:
             self.resume_stream(stream, "not_retained", is_charged=True)
@@ -144,12 +144,13 @@ class Resumer:
                 link.slot_id for link in links if (link.is_ready or link.is_draining) and not link.is_ejected
             )
 
-    def is_isolated(self) -> bool:
-        """Return whether this worker hears from no replica whose engine runs."""
+    def is_isolated(self, stream: Stream) -> bool:
+        """Return whether this worker hears from no replica whose engine runs, and which the key permits."""
+        residency, api_key_id = self._balancer.residency, stream.request.api_key_id
         return not any(
             (link.is_ready or link.is_draining) and link.health.silent_s <= SILENCE_TIMEOUT_S
             for link in self._links
-            if not link.is_overflow
+            if not link.is_overflow and residency.permits_link(api_key_id, link)
         )
 
     def _resume_lost_streams(self, link: ReplicaLink) -> Iterator[None]:
@@ -164,7 +165,7 @@ class Resumer:
         if was_accepted := not stream.is_resume or stream.stream_id <= link.last_received_id:
             stream.count_lost_replica()
         # Only the link may have failed, and another router may still reach the replica.
-        if (not stream.is_resumable or self.is_isolated()) and stream.release_client():
+        if (not stream.is_resumable or self.is_isolated(stream)) and stream.release_client():
             return
         stream.record_replica_loss(link.entry.region)
         self.forgive_stalls(stream)
@@ -231,7 +232,7 @@ class Resumer:
             return
         if self._balancer.should_evict(stream):
             stream.evict()
-        elif not (stream.has_first_token and self.is_isolated() and stream.release_client()):
+        elif not (stream.has_first_token and self.is_isolated(stream) and stream.release_client()):
             self._queue[stream] = is_charged
 
     def _find_resume_error(self, stream: Stream) -> ApiError | None:

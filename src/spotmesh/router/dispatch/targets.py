@@ -3,7 +3,6 @@
 import enum
 from typing import NamedTuple
 
-from spotmesh.protocol.replicas import OVERFLOW_REVISION
 from spotmesh.router.balancing.balancer import Balancer
 from spotmesh.router.dispatch.attribution import FailureAttribution
 from spotmesh.router.replicas.link import ReplicaLink
@@ -38,7 +37,6 @@ class TargetChooser:
 
     def choose_target(self, stream: Stream) -> Target | None:
         """Never returns the stream's current link. A replica with a drawback is better than a failure."""
-        self._assign_fleet_revision(stream)
         link = self._attribution.choose_resume_link(stream)
         if link is not None and link is not stream.link:
             return Target(link)
@@ -77,7 +75,7 @@ class TargetChooser:
             link is not stream.link
             and (link.is_ready or link.is_draining)
             and load.remaining_s > 0
-            and (link.revision == stream.revision or not stream.token_count)
+            and stream.can_continue_on(link)
             and load.has_stream_room(request.choice_count, load.bounds.max_streams)
             and (not stream.is_evictable or load.has_spare_streams(1))
             and self._balancer.residency.permits_link(request.api_key_id, link)
@@ -85,17 +83,10 @@ class TargetChooser:
             and bool(stream.token_count or link.is_ready or not self._balancer.list_permitted_links(request))
         )
 
-    def _assign_fleet_revision(self, stream: Stream) -> None:
-        """Any revision may continue an answer of the overflow endpoint."""
-        if stream.revision == OVERFLOW_REVISION and (
-            links := self._balancer.list_assigned_links(stream.request)
-        ):
-            stream.revision = min(links, key=lambda link: link.load.cost).revision
-
     def _has_revision(self, stream: Stream) -> bool:
         """Return whether a replica could finish the answer without a restart, once it has room."""
         return any(
-            link.revision == stream.revision
+            stream.can_continue_on(link)
             and link is not stream.link
             and self._balancer.has_time_for(stream, link)
             for link in self._balancer.list_permitted_links(stream.request)

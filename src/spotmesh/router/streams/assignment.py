@@ -4,7 +4,7 @@ import time
 from typing import TYPE_CHECKING, Protocol
 
 from spotmesh.protocol.openai import ApiError
-from spotmesh.protocol.replicas import ReplicaEntry
+from spotmesh.protocol.replicas import OVERFLOW_REVISION, ReplicaEntry
 from spotmesh.router.streams.failure_history import FailureHistory
 
 if TYPE_CHECKING:
@@ -94,6 +94,10 @@ class Assignment:
     @property
     def is_served(self) -> bool:
         return self.served_at is not None
+
+    def can_continue_on(self, link: StreamLink) -> bool:
+        """An answer stays on its revision. Any revision may continue one of the overflow endpoint."""
+        return self.revision in (link.revision, OVERFLOW_REVISION) or not self.transcript
 
     def has_left(self, link: StreamLink) -> bool:
         return link is self.failed_link or (

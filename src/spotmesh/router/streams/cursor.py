@@ -24,11 +24,10 @@ from spotmesh.protocol.openai import ApiError, ApiKey, CompletionRequest
 from spotmesh.protocol.replicas import ReplicaEntry
 
 HANDLE_BYTES = 16
-CURSOR_LIFETIME_S = 3600
 CURSOR_RENEWAL_S = 20
 MAX_CURRENT_AGE_S = 60
 """Covers the renewal interval, a stalled stream's timeout, a few reconnects, and clock differences."""
-INVALID_CURSOR = (410, "invalid_cursor", "The Spotmesh-Resume cursor has expired, or is not this request's.")
+INVALID_CURSOR = (410, "invalid_cursor", "The Spotmesh-Resume cursor is not this request's.")
 
 _match_header = re.compile(
     rb"([\w=-]+)(?:\.(\d{1,15})\.(\d{1,9})\.(\d{1,15})(%b)?|%b)"
@@ -114,6 +113,7 @@ class Receipt(msgspec.Struct, array_like=True, gc=False):
     resume_count: int
     reconnect_count: int
     issued_at: int
+    """Only routers of 0.4.0 read it."""
     is_part: bool = False
     """finish.end is one part of the end. A receipt with an empty end follows the last part."""
 
@@ -134,11 +134,6 @@ class Reconnect(NamedTuple):
 
 _decode_cursor = msgspec.msgpack.Decoder(Cursor).decode
 _decode_receipt = msgspec.msgpack.Decoder(Receipt).decode
-
-
-def _check_age(issued_at: int, wall_time: float) -> None:
-    if wall_time >= issued_at + CURSOR_LIFETIME_S:
-        raise ApiError(*INVALID_CURSOR)
 
 
 def create_binding(secret: bytes, request_id: bytes, endpoint: str, body: bytes) -> Binding:
@@ -192,16 +187,17 @@ class CursorCodec:
         )
         return RECEIPT_SEPARATOR.join([*(self._encode_receipt(part, binding) for part in parts), last_text])
 
-    def parse_receipt(self, text: bytes, binding: Binding, wall_time: float) -> Receipt:
-        """Raise ApiError unless a router issued the receipt for binding.identity, and it is current."""
-        receipt = _decode_receipt(self._decrypt(text[1:-1], _RECEIPT_LABEL + binding.identity))
-        _check_age(receipt.issued_at, wall_time)
-        return receipt
+    def parse_receipt(self, text: bytes, binding: Binding) -> Receipt:
+        """Raise ApiError unless a router issued the receipt for binding.identity."""
+        return _decode_receipt(self._decrypt(text[1:-1], _RECEIPT_LABEL + binding.identity))
 
     def parse_reconnect(
         self, header: bytes, secret: bytes, request_id: bytes, endpoint: str, body: bytes, wall_time: float
     ) -> Reconnect:
-        """Raise ApiError unless a router issued the header's cursor for this request, and it is current."""
+        """Raise ApiError unless a router issued the header's cursor for this request.
+
+        Routers' clocks may differ by hours, so its age only decides whether a continuation needs admission.
+        """
         if not (match := _match_header(header)):
             raise ApiError(*INVALID_CURSOR)
         offset, attach_number, transcript_size = map(int, match.groups(b"0")[1:4])
@@ -209,7 +205,6 @@ class CursorCodec:
         body, transcript = body[:json_size], body[json_size:].replace(ENTRY_SEPARATOR, b"\n")
         binding = create_binding(secret, request_id, endpoint, body)
         cursor = _decode_cursor(self._decrypt(match[1], b"".join(binding)))
-        _check_age(cursor.issued_at, wall_time)
         return Reconnect(
             cursor,
             body,
