@@ -63,7 +63,7 @@ This is from the schemas and the source; we ran none of them. None reads another
 
 `engine.allowed_fields` admits a later version's sampling field, or a control that the operator wants. The two lists remain, for the 400 and for servers with another `owned_by`.
 
-**Limits.** Other servers and overflow endpoints have only the two lists. The allowlist covers top-level names. A template's variables are open by nature, so `chat_template_kwargs`
+**Limits.** Other servers have only the two lists. So had overflow endpoints, until [carried-15](../bugs/engines/carried-15-unreviewed-fields.md). The allowlist covers top-level names. A template's variables are open by nature, so `chat_template_kwargs`
 keeps its list of the renderer's own arguments, and the parts of a message pass, with their `uuid` salted.
 
 **Tests.** `tests/agent/cache/test_isolation.py`, `tests/agent/answer/test_reviewed_fields.py`.

@@ -117,7 +117,7 @@ async def test_endpoint_that_rejects_unknown_fields_gets_only_standard_ones(tmp_
         return (400, [b'{"error": {"message": "unknown field"}}']) if is_extended else generate_reply(request)
 
     server._generate_reply = reject_extensions
-    async with start_full_fleet(tmp_path, server.url) as (plane, _, _):
+    async with start_full_fleet(tmp_path, server.url, allow_shared_cache=True) as (plane, _, _):
         assert await read_text(await plane.open_stream(max_tokens=200)) == ANSWER
 
 

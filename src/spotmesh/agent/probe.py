@@ -71,7 +71,7 @@ class _Probe:
         self.end()
 
     def cut(self, cause: CutCause, message: str = "") -> None:
-        self.was_refused = cause == "engine_failure"
+        self.was_refused = cause in ("engine_failure", "unavailable")
         self.end()
 
     def end(self) -> None:
@@ -116,7 +116,7 @@ class Prober:
         if token_count == PROBE_TOKEN_COUNT:
             self._started_at = now
         if self._probe is not None and self._probe.was_refused:
-            # A server may have only one of the two endpoints.
+            # A server may have, or permit, only one of the two endpoints.
             self._endpoint = "chat" if self._endpoint == "completions" else "completions"
         self._probe = _Probe(self._replica, self._model, self._endpoint, token_count, now)
         self._replica.engine.start(self._probe)

@@ -39,7 +39,7 @@ async def _start_engine(config: "EngineConfig", model: str, revision: str) -> "A
 
     from spotmesh.agent.answer.errors import EngineError
     from spotmesh.agent.http_engine.engine import HttpEngine
-    from spotmesh.agent.http_engine.probe import generate_plain_answer
+    from spotmesh.agent.http_engine.probe_requests import generate_plain_answer
 
     engine = HttpEngine(config, model, revision)
     try:

@@ -22,6 +22,8 @@ class OverflowConfig(Section, frozen=True, kw_only=True):
     """The endpoint's name for the model. None: the service's."""
     geography: Name | None = None
     """Where the endpoint processes prompts. None: unknown, so no key with a residency limit overflows."""
+    allow_shared_cache: bool = False
+    """Use the endpoint even if it does not keep a prompt cache for each API key."""
     max_streams: PositiveInt
     price_ratio: PositiveFloat
     """A stream's price over its share of an on-demand replica."""

@@ -58,3 +58,10 @@ def test_fields_that_decide_resumability_reach_the_server():
     only_of_messages = {"stop_sequences", "output_format", "output_config"}
     assert READ_FIELDS - only_of_messages <= ANSWER_FIELDS
     assert ANSWER_FIELDS.isdisjoint(IGNORED_CONTROLS | REFUSED_CONTROLS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="carried-15: the allowlist knows three servers")
+async def test_unknown_control_does_not_reach_an_unrecognized_server():
+    server = NamedServer("other")
+    async with server.serve() as url, attach_engine(url) as engine:
+        assert "kv_block_ids" not in await send_request(server, engine, "chat", Workload(9), kv_block_ids=[7])

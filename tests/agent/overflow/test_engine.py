@@ -23,10 +23,14 @@ from tests.support.parsing_server import ParsingServer
 SCRIPT = "So it is and was at all times"
 
 
+def create_hosted_engine(directory, url, on_refusal=lambda _: None, **settings):
+    overflow = OverflowConfig(url=url, max_streams=1, price_ratio=2, agents={}, model="coder", **settings)
+    return HostedEngine(create_config(directory), overflow, on_refusal)
+
+
 @contextlib.asynccontextmanager
-async def attach_hosted_engine(directory, url):
-    overflow = OverflowConfig(url=url, max_streams=1, price_ratio=2, agents={}, model="coder")
-    engine = HostedEngine(create_config(directory), overflow, lambda _: None)
+async def attach_hosted_engine(directory, url, **settings):
+    engine = create_hosted_engine(directory, url, **settings)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(engine.close)
         await asyncio.wait_for(engine.wait_until_ready(), 60)

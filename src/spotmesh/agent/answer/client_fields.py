@@ -14,6 +14,7 @@ from spotmesh.agent.answer.errors import RequestRejectedError, create_parameter_
 from spotmesh.agent.answer.openai_fields import translate_openai_fields
 from spotmesh.agent.answer.reviewed_fields import (
     ANSWER_FIELDS,
+    HOSTED_FIELDS,
     IGNORED_CONTROLS,
     REFUSED_CONTROLS,
     REFUSED_TEMPLATE_ARGUMENTS,
@@ -35,12 +36,11 @@ def decode_fields(body: bytes) -> JsonObject:
 def decode_client_fields(start: Start, traits: EngineTraits) -> JsonObject:
     fields = remove_controls(decode_fields(start.body), traits.allowed_fields)
     translate_openai_fields(fields, start.endpoint, traits)
-    if traits.server_name in REVIEWED_SERVERS:
-        # The reviewed version ignores any other field, and a later version may read it as a control.
+    if traits.server_name in REVIEWED_SERVERS or traits.is_hosted:
+        # The reviewed version ignores any other field. A later one, or a provider, may read it as a control.
+        names = HOSTED_FIELDS if traits.is_hosted else ANSWER_FIELDS
         fields = {
-            name: value
-            for name, value in fields.items()
-            if name in ANSWER_FIELDS or name in traits.allowed_fields
+            name: value for name, value in fields.items() if name in names or name in traits.allowed_fields
         }
     if start.workload.kind == "warm":
         # The agent cancels it at the first token, which only a stream shows.

@@ -23,6 +23,10 @@ class EngineUnavailableError(EngineError):
     """The engine did not take the request, which is therefore not to blame."""
 
 
+class EngineDeniedError(EngineUnavailableError):
+    """The engine refused the agent's credentials, perhaps only for this path."""
+
+
 class EngineUnreachableError(EngineUnavailableError):
     """The agent cannot connect to the engine, which has probably died."""
 

@@ -49,6 +49,8 @@ ANSWER_FIELDS = frozenset(
     f"{_REPLY_FIELDS} {_LABEL_FIELDS}".split()
 )
 """These affect only the request's own answer. A reviewed server receives no other field."""
+HOSTED_FIELDS = ANSWER_FIELDS - {"store", "service_tier"}
+"""Those of an overflow endpoint. No client may have it keep a prompt, or choose the operator's price."""
 
 IGNORED_CONTROLS = frozenset(
     {"priority", "request_id", "session_id", "stream_interval"}  # vLLM

@@ -71,6 +71,10 @@ class EngineTraits:
     """Mistral's tokenizers refuse chat_template_kwargs."""
     accepts_thinking_budget: bool = True
     """vLLM refuses one unless it has a reasoning parser."""
+    ignores_prefill: bool = False
+    """It answers a trailing assistant message with a new one, even under continue_final_message."""
+    is_hosted: bool = False
+    """It is an overflow endpoint, where a request acts on the operator's account."""
 
     @property
     def thinking_budget_field(self) -> str:

@@ -22,7 +22,7 @@ from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import CHAT_PATH, COMPLETIONS_PATH, ReplyHook, ServerClient
 from spotmesh.agent.http_engine.probe import COLD_PROMPT_WORDS
-from spotmesh.agent.http_engine.probe_requests import QUESTION, ignore_refusal
+from spotmesh.agent.http_engine.probe_requests import QUESTION, try_request
 from spotmesh.agent.http_engine.relay import COUNTING_OPTIONS
 from spotmesh.agent.http_engine.replies import parse_reply
 from spotmesh.agent.http_engine.responses import events
@@ -50,7 +50,9 @@ class CacheCounter:
         with contextlib.suppress(EngineError, ReplyTooLargeError, RequestRejectedError):
             metrics = await self._client.fetch_metrics(time.monotonic())
         self._is_cache_disabled = b'enable_prefix_caching="False"' in metrics
-        self.has_running_count = traits.has_timings or await self._detect_running_count()
+        self.has_running_count = traits.has_timings or bool(
+            await try_request(self._client, self._detect_running_count)
+        )
         word_count = 2 * max([MIN_BLOCK_TOKENS, *map(int, _find_block_sizes(metrics))])
         if await self._detect_reuse(CHAT_PATH, word_count):
             self._paths |= {CHAT_PATH, COMPLETIONS_PATH}
@@ -118,13 +120,12 @@ class CacheCounter:
 
     async def _detect_running_count(self) -> bool:
         fields = {"model": self._client.model, "messages": [QUESTION], "stream_options": COUNTING_OPTIONS}
-        with ignore_refusal():
-            payloads = await self._client.generate_one_token(CHAT_PATH, fields)
-            replies = [parse_reply(payload)[1] for payload in payloads]
-            return any(
-                reply.choices and reply.usage and reply.usage.cached_tokens is not None for reply in replies
-            )
-        return False
+        replies = [
+            parse_reply(payload)[1] for payload in await self._client.generate_one_token(CHAT_PATH, fields)
+        ]
+        return any(
+            reply.choices and reply.usage and reply.usage.cached_tokens is not None for reply in replies
+        )
 
     async def _detect_reuse(self, path: str, word_count: int) -> bool:
         messages = [{"role": "user", "content": " ".join(random.choices(COLD_PROMPT_WORDS, k=word_count))}]

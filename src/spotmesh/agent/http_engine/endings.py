@@ -11,14 +11,12 @@ import time
 from collections import defaultdict
 from dataclasses import replace
 
-import msgspec
-
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import EngineError, ReplyTooLargeError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import CHAT_PATH, ServerClient
-from spotmesh.agent.http_engine.probe_requests import QUESTION, list_forcing_fields, try_probe
+from spotmesh.agent.http_engine.probe_requests import QUESTION, list_forcing_fields, try_fetch_json, try_probe
 from spotmesh.protocol.resumability import get_stop_strings
 
 METRICS_INTERVAL_S = 0.25
@@ -57,11 +55,10 @@ async def probe_ending_evidence(client: ServerClient, traits: EngineTraits) -> E
         return traits
     result = await try_probe(client, {"messages": [QUESTION], "return_token_ids": True})
     traits = replace(traits, reports_token_ids=any(choice.token_ids for choice in result.choices))
-    with contextlib.suppress(EngineError, RequestRejectedError, msgspec.DecodeError, UnicodeDecodeError):
-        # This read-only endpoint is enabled together with /pause and /abort_requests.
-        match msgspec.json.decode(await client.fetch_body("/is_paused")):
-            case {"is_paused": bool()}:
-                return replace(traits, has_abort_endpoints=True)
+    # This read-only endpoint is enabled together with /pause and /abort_requests.
+    match await try_fetch_json(client, "/is_paused"):
+        case {"is_paused": bool()}:
+            return replace(traits, has_abort_endpoints=True)
     return traits
 
 

@@ -31,20 +31,20 @@ from spotmesh.agent.http_engine.endings import probe_ending_evidence
 from spotmesh.agent.http_engine.exchange import Exchange
 from spotmesh.agent.http_engine.kv_monitor import KvMonitor
 from spotmesh.agent.http_engine.messages.generation import MessagesGeneration
+from spotmesh.agent.http_engine.messages.probe import probe_translation
 from spotmesh.agent.http_engine.messages.request import replace_with_chat, translate_request
 from spotmesh.agent.http_engine.messages.token_count import fetch_token_count
 from spotmesh.agent.http_engine.probe import (
     fetch_max_model_len,
-    generate_plain_answer,
     measure_prefill_rate,
     probe_server,
 )
+from spotmesh.agent.http_engine.probe_requests import generate_plain_answer
 from spotmesh.agent.http_engine.responses.events import LIMIT_FIELD
 from spotmesh.agent.http_engine.responses.exchange import ResponseExchange, can_continue
 from spotmesh.agent.http_engine.responses.probe import probe_response_traits, probe_resumability, probe_shapes
 from spotmesh.agent.http_engine.responses.relay import Shape
 from spotmesh.agent.http_engine.server_process import ServerProcess
-from spotmesh.agent.http_engine.thinking_probe import probe_thinking
 from spotmesh.agent.http_engine.unsalted_cache import UnsaltedCache
 from spotmesh.agent.http_engine.work_monitor import WorkMonitor, estimate_max_prompt_tokens
 from spotmesh.config.engine import PORT_PLACEHOLDER, EngineConfig
@@ -188,7 +188,7 @@ class HttpEngine:
     async def _probe_resumption(self) -> None:
         client = self._client
         traits = await probe_ending_evidence(client, await probe_server(client))
-        traits = await probe_thinking(client, traits)
+        traits = await probe_translation(client, traits)
         traits = replace(traits, allowed_fields=frozenset(self._config.allowed_fields))
         self.traits = await probe_response_traits(client, traits)
         self.response_shapes = await probe_shapes(client, self.traits)

@@ -4,12 +4,12 @@ A parser counts as safe only once it has let the text through (journal/decisions
 """
 
 import asyncio
+import functools
 import itertools
 import re
 from dataclasses import replace
 
 from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS, JsonObject
-from spotmesh.agent.answer.errors import RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import CHAT_PATH, ServerClient
 from spotmesh.agent.http_engine.probe_requests import (
@@ -17,9 +17,9 @@ from spotmesh.agent.http_engine.probe_requests import (
     PREFIX,
     QUESTION,
     build_continued_chat,
-    ignore_refusal,
     list_forcing_fields,
     try_probe,
+    try_request,
 )
 from spotmesh.agent.http_engine.replies import parse_reply
 from spotmesh.agent.http_engine.tokenizer import fetch_token_ids
@@ -69,11 +69,9 @@ async def _probe_leading_text(
 
 async def _list_forcing_fields(client: ServerClient, text: str) -> list[JsonObject]:
     """`regex` is SGLang's."""
-    by_token: list[JsonObject] = []
-    with ignore_refusal():
-        # Some tokenizers put a space before the first token.
-        for token_id in (await fetch_token_ids(client, "a" + text))[-1:]:
-            by_token = list_forcing_fields(token_id)
+    # Some tokenizers put a space before the first token.
+    token_ids = await try_request(client, lambda: fetch_token_ids(client, "a" + text))
+    by_token = list_forcing_fields(token_ids[-1]) if token_ids else []
     # SGLang's parsers hold all text that ends in the start of their tag, as `<<<` does.
     suffix = " a" if text in CALL_OPENERS else ""
     return [*by_token, {"regex": f"({re.escape(text)}{suffix})+"}, {}]
@@ -84,18 +82,18 @@ async def _probe_whole_replies(client: ServerClient, traits: EngineTraits) -> En
     for options in ({}, NO_THINKING):
         fields = {"messages": [QUESTION], "max_tokens": COMPARED_TOKEN_COUNT, "temperature": 0, **options}
         streamed_labels = _list_labels((await try_probe(client, fields)).message)
-        with ignore_refusal():
-            try:
-                body = await client.fetch_body(CHAT_PATH, {"model": client.model, **fields})
-            except RequestRejectedError:
-                if not options:
-                    # The server only streams, so it has one parser.
-                    return traits
-                raise
-            match parse_reply(body)[0]:
-                case {"choices": [{"message": dict(message)}]} if _list_labels(message) != streamed_labels:
-                    traits = replace(traits, relabels_whole_replies=True)
+        reply = await try_request(client, functools.partial(_fetch_whole_reply, client, fields))
+        if reply is None and not options:
+            # The server only streams, so it has one parser.
+            return traits
+        match reply:
+            case {"choices": [{"message": dict(message)}]} if _list_labels(message) != streamed_labels:
+                traits = replace(traits, relabels_whole_replies=True)
     return replace(traits, has_two_tool_parsers=True)
+
+
+async def _fetch_whole_reply(client: ServerClient, fields: JsonObject) -> JsonObject:
+    return parse_reply(await client.fetch_body(CHAT_PATH, {"model": client.model, **fields}))[0]
 
 
 def _list_labels(message: JsonObject) -> set[bool]:

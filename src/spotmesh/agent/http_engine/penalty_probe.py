@@ -10,7 +10,7 @@ repeat one token, whose margin over the next best is then smaller than without a
 import statistics
 
 from spotmesh.agent.http_engine.client import CHAT_PATH, ServerClient
-from spotmesh.agent.http_engine.probe_requests import MAX_BIAS, ignore_refusal
+from spotmesh.agent.http_engine.probe_requests import MAX_BIAS, try_fetch_json
 from spotmesh.agent.http_engine.replies import parse_reply
 from spotmesh.agent.http_engine.tokenizer import fetch_token_ids
 
@@ -54,10 +54,9 @@ async def probe_default_repetition_penalty(client: ServerClient) -> bool:
 
 async def probe_default_output_penalty(client: ServerClient) -> bool:
     """Return True also without log probabilities. Raise EngineError or RequestRejectedError."""
-    with ignore_refusal():
-        match parse_reply(await client.fetch_body("/server_info"))[0]:
-            case {"sampling_defaults": "openai", "preferred_sampling_params": None}:
-                return False
+    match await try_fetch_json(client, "/server_info"):
+        case {"sampling_defaults": "openai", "preferred_sampling_params": None}:
+            return False
     fields = {
         "model": client.model,
         "messages": [{"role": "user", "content": PROMPT}],

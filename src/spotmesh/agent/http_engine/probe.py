@@ -28,11 +28,14 @@ from spotmesh.agent.http_engine.probe_requests import (
     NO_THINKING,
     PREFIX,
     QUESTION,
+    REJECTION_COUNT,
     ProbeResult,
     build_continued_chat,
-    ignore_refusal,
+    generate_plain_answer,
     run_probe,
+    try_fetch_json,
     try_probe,
+    try_request,
 )
 from spotmesh.agent.http_engine.relay import COUNTING_OPTIONS
 from spotmesh.agent.http_engine.tokenizer import fetch_token_ids
@@ -73,23 +76,14 @@ class _ModelList(msgspec.Struct):
     data: list[_Model]
 
 
-async def generate_plain_answer(client: ServerClient) -> tuple[JsonObject, ProbeResult]:
-    """Also return the prompt's fields. Raise EngineError or RequestRejectedError if there is no token."""
-    prompt_fields: JsonObject = {"messages": [QUESTION]}
-    with contextlib.suppress(RequestRejectedError):
-        return prompt_fields, await run_probe(client, prompt_fields)
-    # A base model has no chat template.
-    prompt_fields = {"prompt": PREFIX}
-    return prompt_fields, await run_probe(client, prompt_fields)
-
-
 async def probe_server(client: ServerClient) -> EngineTraits:
     """Raise EngineError or RequestRejectedError if neither endpoint generates a token."""
     prompt_fields, plain = await generate_plain_answer(client)
     traits = EngineTraits()
     if "messages" in prompt_fields:
         traits = await _probe_messages(client, plain)
-        traits = replace(traits, continues_token_ids=await _probe_token_ids(client))
+        continues_token_ids = await try_request(client, lambda: _probe_token_ids(client))
+        traits = replace(traits, continues_token_ids=bool(continues_token_ids))
     counted = await try_probe(
         client, prompt_fields | SHORT_ANSWER_FIELDS | {"stream_options": COUNTING_OPTIONS}
     )
@@ -99,7 +93,7 @@ async def probe_server(client: ServerClient) -> EngineTraits:
         await _probe_stop_strings(client, traits),
         has_timings=plain.has_timings,
         lacks_running_counts=counted.has_uncounted_output and not plain.has_timings,
-        has_tokenizer=await _probe_tokenizer(client),
+        has_tokenizer=bool(await try_request(client, lambda: _probe_tokenizer(client))),
         has_random_seed=default_seed == RANDOM_SEED,
         reasons_by_default=not counted.message.keys().isdisjoint(REASONING_LABELS),
         server_name=server_name if server_name in REVIEWED_SERVERS else "",
@@ -114,18 +108,14 @@ async def probe_server(client: ServerClient) -> EngineTraits:
 
 async def _probe_repetition_penalty(client: ServerClient, traits: EngineTraits) -> bool:
     """Return False only if the server has shown that it has no default."""
-    with ignore_refusal():
-        if traits.penalizes_only_output:
-            return await probe_default_output_penalty(client)
-        return await probe_default_repetition_penalty(client)
-    return True
+    probe = probe_default_output_penalty if traits.penalizes_only_output else probe_default_repetition_penalty
+    return await try_request(client, lambda: probe(client)) is not False
 
 
 async def _fetch_default_seed(client: ServerClient) -> int | None:
-    with ignore_refusal(), contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-        match msgspec.json.decode(await client.fetch_body("/props")):
-            case {"default_generation_settings": {"params": {"seed": int(seed)}}}:
-                return seed
+    match await try_fetch_json(client, "/props"):
+        case {"default_generation_settings": {"params": {"seed": int(seed)}}}:
+            return seed
     return None
 
 
@@ -139,21 +129,17 @@ async def _probe_stop_strings(client: ServerClient, traits: EngineTraits) -> Eng
         stop_strings = [character + "\x01" for character in string.printable + stopped.content]
         held = await try_probe(client, fields | {"stop": stop_strings})
         return replace(traits, drops_text_at_limit=bool(held.prompt_token_count) and not held.message)
+    included = await try_probe(
+        client, fields | {"include_stop_str_in_output": True, "return_token_ids": True}
+    )
     includes_stop_text = False
-    with ignore_refusal():
-        included = await run_probe(
-            client, fields | {"include_stop_str_in_output": True, "return_token_ids": True}
-        )
-        if included.has_early_output and (token_ids := included.choices[-1].token_ids):
-            await client.fetch_token_text(token_ids)
-            includes_stop_text = True
+    if included.has_early_output and (token_ids := included.choices[-1].token_ids):
+        includes_stop_text = await try_request(client, lambda: client.fetch_token_text(token_ids)) is not None
     return replace(traits, delays_text_for_stop=True, includes_stop_text=includes_stop_text)
 
 
 async def _probe_tokenizer(client: ServerClient) -> bool:
-    with ignore_refusal():
-        return PREFIX in await client.fetch_token_text(await fetch_token_ids(client, PREFIX))
-    return False
+    return PREFIX in await client.fetch_token_text(await fetch_token_ids(client, PREFIX))
 
 
 async def _probe_messages(client: ServerClient, plain: ProbeResult) -> EngineTraits:
@@ -200,27 +186,22 @@ async def _probe_messages(client: ServerClient, plain: ProbeResult) -> EngineTra
 
 async def _probe_token_ids(client: ServerClient) -> bool:
     """Cut a greedy answer inside its text. A parser that cannot start there drops or mislabels the rest."""
-    with ignore_refusal():
-        fields = {"model": client.model, "messages": [QUESTION], "ignore_eos": True}
-        if not (prompt_ids := await client.fetch_prompt_ids(fields)):
-            return False
-        uncut = await run_probe(
-            client, fields | {"max_tokens": CUT_ANSWER_TOKEN_COUNT, "return_token_ids": True}
-        )
-        token_ids = list(prompt_ids)
-        for choice, following in itertools.pairwise(uncut.choices):
-            token_ids += choice.token_ids or ()
-            output = choice.get_output()
-            if "".join(map(str, output.values())).strip() and output.keys() == following.get_output().keys():
-                continued_fields = fields | {"kv_transfer_params": {"prompt_token_ids": token_ids}}
-                rest = await run_probe(client, continued_fields)
-                has_header = len(token_ids) > len(prompt_ids) + len(choice.token_ids or ())
-                if has_header and CONTENT in output and await _probe_held_output(client, continued_fields):
-                    return False
-                is_continued = (
-                    rest.prompt_token_count == len(token_ids) and rest.message.keys() == output.keys()
-                )
-                return is_continued and QUESTION[CONTENT] in await client.fetch_token_text(prompt_ids)
+    fields = {"model": client.model, "messages": [QUESTION], "ignore_eos": True}
+    if not (prompt_ids := await client.fetch_prompt_ids(fields)):
+        return False
+    uncut = await run_probe(client, fields | {"max_tokens": CUT_ANSWER_TOKEN_COUNT, "return_token_ids": True})
+    token_ids = list(prompt_ids)
+    for choice, following in itertools.pairwise(uncut.choices):
+        token_ids += choice.token_ids or ()
+        output = choice.get_output()
+        if "".join(map(str, output.values())).strip() and output.keys() == following.get_output().keys():
+            continued_fields = fields | {"kv_transfer_params": {"prompt_token_ids": token_ids}}
+            rest = await run_probe(client, continued_fields)
+            has_header = len(token_ids) > len(prompt_ids) + len(choice.token_ids or ())
+            if has_header and CONTENT in output and await _probe_held_output(client, continued_fields):
+                return False
+            is_continued = rest.prompt_token_count == len(token_ids) and rest.message.keys() == output.keys()
+            return is_continued and QUESTION[CONTENT] in await client.fetch_token_text(prompt_ids)
     return False
 
 
@@ -232,10 +213,13 @@ async def _probe_held_output(client: ServerClient, fields: JsonObject) -> bool:
 
 
 async def _fetch_model(client: ServerClient) -> _Model:
-    with ignore_refusal(), contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-        models = msgspec.json.decode(await client.fetch_body("/v1/models"), type=_ModelList).data
-        # llama.cpp lists its one model under the file's name.
-        return min(models, key=lambda model: model.id != client.model, default=_Model())
+    """Its `owned_by` decides which fields clients may set, so no 5xx counts as an answer."""
+    for _ in range(REJECTION_COUNT):
+        with contextlib.suppress(RequestRejectedError, msgspec.DecodeError, UnicodeDecodeError):
+            models = msgspec.json.decode(await client.fetch_body("/v1/models"), type=_ModelList).data
+            # llama.cpp lists its one model under the file's name.
+            return min(models, key=lambda model: model.id != client.model, default=_Model())
+        await generate_plain_answer(client)
     return _Model()
 
 

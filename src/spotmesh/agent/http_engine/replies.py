@@ -5,7 +5,12 @@ import re
 import msgspec
 
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject
-from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
+from spotmesh.agent.answer.errors import (
+    EngineDeniedError,
+    EngineError,
+    EngineUnavailableError,
+    RequestRejectedError,
+)
 from spotmesh.agent.http_engine.large_json import decode_object
 from spotmesh.agent.http_engine.sse import DONE_PAYLOAD, ServerEvent
 
@@ -115,8 +120,10 @@ def create_reply_error(status: int | None, body: bytes) -> Exception:
         status = int(code) if code.isdecimal() and len(code) == 3 else 400 if is_request_error else 500
     if 400 <= status < 500 and status not in UNAVAILABLE_STATUSES:
         return RequestRejectedError(status, error if isinstance(error, dict) else message)
+    if status in (401, 403):
+        # What a server says about the agent's credentials is not for clients.
+        return EngineDeniedError(f"the server replied with status {status}")
     error_type = EngineUnavailableError if status in UNAVAILABLE_STATUSES else EngineError
-    # What a server says about the agent's credentials is not for clients.
     return error_type(f"the server replied with status {status}", message if status >= 500 else "")
 
 

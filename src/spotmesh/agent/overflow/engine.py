@@ -10,6 +10,7 @@ import aiohttp
 
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.errors import (
+    EngineDeniedError,
     EngineError,
     EngineUnavailableError,
     NotResumableError,
@@ -20,20 +21,32 @@ from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.client import ReplyHook, ServerClient
 from spotmesh.agent.http_engine.endings import probe_ending_evidence
 from spotmesh.agent.http_engine.engine import HttpEngine
-from spotmesh.agent.http_engine.probe import SHORT_ANSWER_FIELDS, generate_plain_answer
-from spotmesh.agent.http_engine.probe_requests import try_probe
+from spotmesh.agent.http_engine.messages.probe import probe_translation
+from spotmesh.agent.http_engine.probe import SHORT_ANSWER_FIELDS
+from spotmesh.agent.http_engine.probe_requests import generate_plain_answer, try_probe
 from spotmesh.agent.http_engine.relay import COUNTING_OPTIONS
 from spotmesh.agent.http_engine.responses.probe import probe_response_traits
 from spotmesh.agent.http_engine.responses.relay import Shape
+from spotmesh.agent.overflow.cache_probe import detect_shared_cache
 from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.config.engine import EngineConfig
 from spotmesh.config.overflow import OverflowConfig
 from spotmesh.config.service import ServiceConfig
 
-PROBE_TIMEOUT_S = 30.0
+PROBE_TIMEOUT_S = 90.0
 PROBE_INTERVAL_S = 2.0
+SHARED_CACHE_INTERVAL_S = 600.0
+"""The probe of the cache costs thousands of prompt tokens."""
+SHARED_CACHE_ADVICE = (
+    "so one API key could test another's prompts. "
+    "If all keys trust each other, set overflow.allow_shared_cache"
+)
 TRAITS = EngineTraits(
-    continues_messages=True, keeps_trailing_whitespace=True, continues_reasoning=True, keeps_reasoning=True
+    is_hosted=True,
+    continues_messages=True,
+    keeps_trailing_whitespace=True,
+    continues_reasoning=True,
+    keeps_reasoning=True,
 )
 """The endpoint is never asked to continue an answer. These only leave its answers unsealed for the fleet,
 whose agents decide by their own traits."""
@@ -44,19 +57,23 @@ logger = logging.getLogger(__name__)
 
 
 class _HostedClient(ServerClient):
-    accepts_extensions = True
-    """Whether the endpoint takes the fields that agents add for vLLM."""
+    accepts_salt = accepts_running_counts = True
+    """Whether the endpoint takes these fields, which agents add for vLLM."""
 
     @contextlib.asynccontextmanager
     async def _open_reply(
         self, path: str, fields: JsonObject | None, on_head: ReplyHook | None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
-        if fields is not None and not self.accepts_extensions:
+        if fields and not self.accepts_salt:
             fields = {name: value for name, value in fields.items() if name != "cache_salt"}
-            if "stream_options" in fields:
-                fields["stream_options"] = {"include_usage": True}
+        if fields and "stream_options" in fields and not self.accepts_running_counts:
+            fields = fields | {"stream_options": {"include_usage": True}}
         async with super()._open_reply(path, fields, on_head) as reply:
             yield reply
+
+
+class _IgnoredSaltError(EngineError):
+    """The endpoint accepts cache_salt, and shares its cache anyway."""
 
 
 class HostedEngine(HttpEngine):
@@ -72,35 +89,46 @@ class HostedEngine(HttpEngine):
         super().__init__(engine, overflow.model or config.model, "", config.limits.max_tokens)
         self._on_refusal = on_refusal
         self._allowed_fields = frozenset(config.engine.allowed_fields)
+        self._allows_shared_cache = overflow.allow_shared_cache
+        self._permitted_endpoints: tuple[str, ...] = ()
+        """Those that the probes have used. The key may lack the others."""
         self.response_shapes = RESPONSE_SHAPES
 
     async def wait_until_ready(self) -> None:
-        """Up to five requests for a few tokens each replace the probes of an engine of the fleet."""
-        client = self._client
-        assert isinstance(client, _HostedClient)
         while True:
             try:
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
-                    client.accepts_extensions = True
-                    fields, _ = await generate_plain_answer(client)
-                    extensions = {"stream_options": COUNTING_OPTIONS, "cache_salt": "probe"}
-                    limit = {"max_tokens": SHORT_ANSWER_FIELDS["max_tokens"]}
-                    counted = await try_probe(client, fields | limit | extensions)
-                    client.accepts_extensions = bool(counted.choices)
-                    traits = await probe_ending_evidence(client, TRAITS) if counted.choices else TRAITS
-                    traits = await self._probe_responses(traits)
+                    self.traits = await self._probe_endpoint()
             except (EngineError, RequestRejectedError, TimeoutError) as error:
                 if (cause := str(error) or type(error).__name__) != self.last_error:
                     logger.warning("the overflow endpoint is not usable: %s", cause)
                 self.last_error = cause
-                await asyncio.sleep(PROBE_INTERVAL_S)
+                is_lasting = isinstance(error, _IgnoredSaltError)
+                await asyncio.sleep(SHARED_CACHE_INTERVAL_S if is_lasting else PROBE_INTERVAL_S)
             else:
                 self.last_error = None
-                lacks_counts = counted.has_uncounted_output or not client.accepts_extensions
-                self.traits = replace(
-                    traits, lacks_running_counts=lacks_counts, allowed_fields=self._allowed_fields
-                )
                 return
+
+    async def _probe_endpoint(self) -> EngineTraits:
+        """These replace the probes of an engine of the fleet, which would cost more."""
+        client = self._client
+        assert isinstance(client, _HostedClient)
+        client.accepts_salt = client.accepts_running_counts = True
+        fields, _ = await generate_plain_answer(client)
+        is_chat = "messages" in fields
+        self._permitted_endpoints = ("chat", "messages") if is_chat else ("completions",)
+        client.accepts_salt = bool((await try_probe(client, fields | {"cache_salt": "probe"})).choices)
+        if not (client.accepts_salt or self._allows_shared_cache):
+            raise EngineError(f"it rejects cache_salt, {SHARED_CACHE_ADVICE}")
+        options = {"max_tokens": SHORT_ANSWER_FIELDS["max_tokens"], "stream_options": COUNTING_OPTIONS}
+        counted = await try_probe(client, fields | options)
+        client.accepts_running_counts = bool(counted.choices)
+        traits = await probe_translation(client, await probe_ending_evidence(client, TRAITS))
+        traits = await self._probe_responses(traits)
+        if not self._allows_shared_cache and await detect_shared_cache(client, is_chat=is_chat):
+            raise _IgnoredSaltError(f"it ignores cache_salt, {SHARED_CACHE_ADVICE}")
+        lacks_counts = counted.has_uncounted_output or not client.accepts_running_counts
+        return replace(traits, lacks_running_counts=lacks_counts, allowed_fields=self._allowed_fields)
 
     async def _probe_responses(self, traits: EngineTraits) -> EngineTraits:
         try:
@@ -128,7 +156,10 @@ class HostedEngine(HttpEngine):
 
         A later error is a failure. Its status and message concern the operator's account, not the client.
         """
-        if isinstance(error, EngineUnavailableError):
+        is_other_path = generation.request.endpoint not in self._permitted_endpoints
+        if isinstance(error, EngineUnavailableError) and not (
+            is_other_path and isinstance(error, EngineDeniedError)
+        ):
             self._on_refusal(len(self._tasks))
         is_unstarted = isinstance(generation, ForwardedGeneration) and not generation.has_token
         if not isinstance(error, EngineError | RequestRejectedError):

@@ -31,6 +31,8 @@ def translate_request(body: bytes, traits: EngineTraits) -> JsonObject:
     fields |= (
         translate_prompt(request) | _translate_tools(request, traits) | _translate_thinking(request, traits)
     )
+    if traits.ignores_prefill and fields.get("continue_final_message"):
+        raise RequestRejectedError(400, "This engine cannot continue a trailing assistant message (prefill).")
     fields["stop"] = request.stop_sequences
     fields["stream_options"] = {"include_usage": True} if request.stream else None
     if output_format := (request.output_config and request.output_config.format) or request.output_format:

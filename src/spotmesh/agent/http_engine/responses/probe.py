@@ -3,11 +3,10 @@
 from dataclasses import dataclass, field, replace
 
 from spotmesh.agent.answer.deltas import JsonObject
-from spotmesh.agent.answer.errors import EngineError, EngineUnavailableError, RequestRejectedError
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import ReplyHook, ServerClient
 from spotmesh.agent.http_engine.probe import PREFIX_TOKEN_COUNTS
-from spotmesh.agent.http_engine.probe_requests import NO_THINKING, PREFIX, QUESTION
+from spotmesh.agent.http_engine.probe_requests import NO_THINKING, PREFIX, QUESTION, try_request
 from spotmesh.agent.http_engine.responses.blocks import Block, Kind, Text
 from spotmesh.agent.http_engine.responses.continuation import Prefix, build_continuation
 from spotmesh.agent.http_engine.responses.events import (
@@ -60,14 +59,8 @@ async def _generate(
 ) -> ProbeResult:
     fields = {"model": client.model, "temperature": 0, **FIXED_FIELDS, **(options or {})}
     fields["input"] = [QUESTION]
-    try:
-        result = await generate_one_token(
-            client, build_continuation(fields, Prefix(blocks)) if blocks else fields
-        )
-    except EngineUnavailableError:
-        raise
-    except (EngineError, RequestRejectedError):
-        return ProbeResult()
+    fields = build_continuation(fields, Prefix(blocks)) if blocks else fields
+    result = await try_request(client, lambda: generate_one_token(client, fields)) or ProbeResult()
     if any(PREFIX in text for text in result.texts.values()):
         result.prompt_token_count = 0
     return result
