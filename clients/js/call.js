@@ -14,6 +14,7 @@ const CURSOR_REFUSAL_STATUSES = [409, 410];
 /** The router is outside the geographies of the API key. */
 const MISDIRECTED_STATUS = 421;
 const OVERLOAD_CODE = '"router_overloaded"';
+const EXPIRED_ID_CODE = '"request_id_expired"';
 /** A refusal by this many routers is the service's, and asking all would multiply its load. */
 const MAX_ASKED_ROUTERS = 3;
 /** The request may be what kills them, so a response ends after this many, at whichever routers. */
@@ -68,12 +69,18 @@ export class ResumableCall {
   routerUrl = "";
   /** For the next exchange. */
   needsNewId = false;
+  /** The ledger has refused a UUIDv7 for its time, as it does if the client's clock is wrong. */
+  needsRandomId = false;
+  /** The last 409 that the call has waited out. It explains a failure better than a dead router does. */
+  conflict = null;
   #ownsId;
   #routers;
   #timeouts;
   /** Of the exchanges since the last one that made progress. */
   #triedUrls = [];
   #misdirectedUrls = new Set();
+  /** They have replied to an exchange without a cursor. */
+  #refusingUrls = new Set();
   #deadline = Infinity;
   #startedAt = 0;
   #readAt = 0;
@@ -238,20 +245,27 @@ export class ResumableCall {
     const isRetryable = headers["x-should-retry"] !== "false";
     if (this.response.receipt) return status === 429 || status >= 500;
     if (status >= 500 && this.response.lostReplicaCount >= MAX_LOST_REPLICAS) return false;
-    if (status === 409 && this.#ownsId && this.#wasCut) {
-      // An exchange that was cut has taken the ID, which no cursor is bound to.
+    if (this.#ownsId && status === 400 && body.includes(EXPIRED_ID_CODE) && !this.needsRandomId) {
+      return (this.needsNewId = this.needsRandomId = true);
+    }
+    if (status === 409 && this.#ownsId) {
+      // An earlier exchange has taken the ID, which no cursor is bound to.
       // The deadline and the longer timeouts stay, or a slow path would lose each new ID too.
       return (this.needsNewId = true);
     }
     // The claim of an exchange that was cut lasts until the ledger notices its router's failure.
-    if (status === 409 && isRetryable) return this.#wasCut;
+    if (status === 409 && isRetryable) {
+      this.conflict = { status, headers, body };
+      return this.#wasCut;
+    }
     if (!this.response.cursor) {
       // The others have failed recently. If all are overloaded, asking them multiplies the load.
       if (!this.#canFailOver && body.includes(OVERLOAD_CODE)) return false;
       // The first router may only be slow, so it counts as untried if the second refuses too.
       const isSecond = this.#canFailOver && this.#triedUrls.length === 2;
-      const askedCount = new Set(this.#triedUrls).size;
-      const hasUntriedRouter = isSecond || askedCount < Math.min(this.#countRouters(), MAX_ASKED_ROUTERS);
+      this.#refusingUrls.add(this.routerUrl);
+      const hasUntriedRouter =
+        isSecond || (new Set(this.#triedUrls).size < this.#countRouters() && this.#refusingUrls.size < MAX_ASKED_ROUTERS);
       this.#skipsBackoff = this.#triedUrls.length === 1;
       return ROUTER_FAULT_STATUSES.includes(status) && isRetryable && hasUntriedRouter;
     }

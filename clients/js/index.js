@@ -1,6 +1,7 @@
 // A fetch whose responses survive the loss of a spotmesh router. It uses only web APIs.
 
 import { ResumableCall, RouterPool } from "./call.js";
+import { awaitWithTimeout, ConnectionUse } from "./timeouts.js";
 
 const RESUME_HEADER = "spotmesh-resume";
 const ID_HEADER = "idempotency-key";
@@ -14,13 +15,14 @@ export class StreamCutError extends Error {
   name = "StreamCutError";
 }
 
-/** Returns a UUIDv7, which the ledger protects without a time limit. */
-function createRequestId() {
-  const bytes = crypto.getRandomValues(new Uint8Array(10));
-  bytes[0] = (bytes[0] & 0x0f) | 0x70;
-  bytes[2] = (bytes[2] & 0x3f) | 0x80;
+/** Returns a UUIDv7, which the ledger protects without a time limit, or else a UUIDv4. */
+function createRequestId(isRandom = false) {
+  const bytes = crypto.getRandomValues(new Uint8Array(16));
+  bytes[6] = (bytes[6] & 0x0f) | (isRandom ? 0x40 : 0x70);
+  bytes[8] = (bytes[8] & 0x3f) | 0x80;
   const random = Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
-  return (Date.now().toString(16).padStart(12, "0") + random).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+  const digits = isRandom ? random : Date.now().toString(16).padStart(12, "0") + random.slice(12);
+  return digits.replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
 }
 
 /** The empty routerUrl stands for the request's own. */
@@ -33,40 +35,33 @@ function getPlainHeaders(response) {
   return Object.fromEntries([...response.headers].filter(([name]) => !TRANSFER_HEADERS.includes(name)));
 }
 
-async function awaitWithTimeout(promise, connection, timeoutMs) {
-  const abort = () => connection.abort(new Error(`the router sent nothing for ${Math.round(timeoutMs)} ms`));
-  const timer = setTimeout(abort, timeoutMs);
-  try {
-    return await promise;
-  } finally {
-    clearTimeout(timer);
-  }
-}
-
 /** Performs the exchanges of one ResumableCall. */
 class CallDriver {
   headers = null;
   #call;
   #sendRequest;
+  #useConnection;
   #signal;
   #error;
 
-  constructor(call, requestId, sendRequest, signal) {
+  constructor(call, requestId, sendRequest, useConnection, signal) {
     this.requestId = requestId;
     this.#call = call;
     this.#sendRequest = sendRequest;
+    this.#useConnection = useConnection;
     this.#signal = signal;
   }
 
   async *readEvents() {
     const call = this.#call;
     do {
-      if (call.needsNewId) [this.requestId, this.headers] = [createRequestId(), call.response.cursor ? this.headers : null];
+      if (call.needsNewId) [this.requestId, this.headers] = [createRequestId(call.needsRandomId), call.response.cursor ? this.headers : null];
       const exchange = call.beginExchange(performance.now());
       if (exchange.delayMs) await new Promise((resolve) => setTimeout(resolve, exchange.delayMs));
       yield* this.#readExchange(exchange);
       this.#signal.throwIfAborted();
     } while (call.endExchange(performance.now()));
+    if (call.conflict && !call.response.hasEnded && !call.response.cursor) call.response.setReply(call.conflict);
     this.#checkEnd();
   }
 
@@ -78,9 +73,10 @@ class CallDriver {
     this.#error = undefined;
     this.#signal.throwIfAborted();
     this.#signal.addEventListener("abort", abort);
+    const use = this.#useConnection(body.length, connection.signal);
     try {
       const sending = this.#sendRequest(this.requestId, header, body, connection.signal);
-      const response = await awaitWithTimeout(sending, connection, headTimeoutMs);
+      const response = await awaitWithTimeout(sending, connection, headTimeoutMs, () => use.isRequestDelayed());
       if (!response.headers.has(RESUME_HEADER)) {
         const text = await awaitWithTimeout(response.text(), connection, headTimeoutMs);
         call.response.setReply({ status: response.status, headers: getPlainHeaders(response), body: text });
@@ -151,7 +147,9 @@ async function fetchWithDriver(request, init, baseFetch, routers, timeouts) {
       .catch(() => {});
   });
 
-  const driver = new CallDriver(call, firstId, sendRequest, lifetime.signal);
+  const useConnection = (bodySize, signal) =>
+    new ConnectionUse(new URL(call.routerUrl || request.url).origin, bodySize, baseFetch, signal);
+  const driver = new CallDriver(call, firstId, sendRequest, useConnection, lifetime.signal);
   const events = driver.readEvents();
   async function readNextEvents() {
     const result = await events.next().catch((error) => {

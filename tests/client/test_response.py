@@ -310,3 +310,17 @@ def test_reconnect_returns_to_its_router_before_it_asks_one_that_has_timed_out(u
 def test_connect_timeout_does_not_grow_with_the_body():
     exchange = ResumableCall(bytes(1 << 20), RouterPool("ab"), random.Random(1)).begin_exchange(0)
     assert exchange.connect_timeout_s == SILENCE_TIMEOUT_S < exchange.head_timeout_s
+
+
+def test_routers_that_cannot_be_reached_do_not_count_as_refusals():
+    results = [b"", b"", create_reply(503), END]
+    assert format_routers(run_call(results.__getitem__, "abcd")[0]) == "abcd"
+
+
+def test_own_id_is_replaced_if_a_router_that_refused_it_still_has_its_claim():
+    call = ResumableCall(b"{}", RouterPool("ab"), random.Random(1), owns_id=True)
+    for status in 503, 409:
+        call.begin_exchange(0)
+        call.response.set_reply(create_reply(status))
+        assert call.end_exchange(0)
+    assert call.needs_new_id

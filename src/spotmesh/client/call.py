@@ -22,6 +22,7 @@ CURSOR_REFUSAL_STATUSES = (409, 410)
 MISDIRECTED_STATUS = 421
 """The router is outside the geographies of the API key."""
 OVERLOAD_CODE = b'"router_overloaded"'
+EXPIRED_ID_CODE = b'"request_id_expired"'
 MAX_ASKED_ROUTERS = 3
 """A refusal by this many routers is the service's, and asking all would multiply its load."""
 
@@ -50,6 +51,10 @@ class ResumableCall:
         """owns_id: the driver has created the request's ID, and can create another."""
         self.needs_new_id = False
         """For the next exchange."""
+        self.needs_random_id = False
+        """The ledger has refused a UUIDv7 for its time, as it does if the client's clock is wrong."""
+        self.conflict: Reply | None = None
+        """The last 409 that the call has waited out. It explains a failure better than a dead router does."""
         self._owns_id = owns_id
         self.response = ResumableResponse(body, is_id_replaceable=owns_id)
         self.router_url = ""
@@ -60,6 +65,8 @@ class ResumableCall:
         self._tried_urls: list[str] = []
         """Of the exchanges since the last one that made progress."""
         self._misdirected_urls: set[str] = set()
+        self._refusing_urls: set[str] = set()
+        """They have replied to an exchange without a cursor."""
         self._deadline = math.inf
         self._started_at = self._read_at = 0.0
         self._silence_count = 0
@@ -214,13 +221,22 @@ class ResumableCall:
             return reply.status == 429 or reply.status >= 500
         if reply.status >= 500 and self.response.lost_replica_count >= MAX_LOST_REPLICAS:
             return False
-        if reply.status == 409 and self._owns_id and self._was_cut:
-            # An exchange that was cut has taken the ID, which no cursor is bound to. The deadline and the
+        if (
+            self._owns_id
+            and reply.status == 400
+            and EXPIRED_ID_CODE in reply.body
+            and not self.needs_random_id
+        ):
+            self.needs_new_id = self.needs_random_id = True
+            return True
+        if reply.status == 409 and self._owns_id:
+            # An earlier exchange has taken the ID, which no cursor is bound to. The deadline and the
             # longer timeouts stay, or a slow path would lose each new ID too.
             self.needs_new_id = True
             return True
         if reply.status == 409 and is_retryable:
             # The claim of an exchange that was cut lasts until the ledger notices its router's failure.
+            self.conflict = reply
             return self._was_cut
         if not self.response.cursor:
             if not self._can_fail_over and OVERLOAD_CODE in reply.body:
@@ -228,8 +244,11 @@ class ResumableCall:
                 return False
             # The first router may only be slow, so it counts as untried if the second refuses too.
             is_second = bool(self._can_fail_over) and len(self._tried_urls) == 2
-            asked_count = len(set(self._tried_urls))
-            has_untried_router = is_second or asked_count < min(self._count_routers(), MAX_ASKED_ROUTERS)
+            self._refusing_urls.add(self.router_url)
+            has_untried_router = is_second or (
+                len(set(self._tried_urls)) < self._count_routers()
+                and len(self._refusing_urls) < MAX_ASKED_ROUTERS
+            )
             self._skips_backoff = len(self._tried_urls) == 1
             return reply.status in ROUTER_FAULT_STATUSES and is_retryable and has_untried_router
         if reply.status in CURSOR_REFUSAL_STATUSES:

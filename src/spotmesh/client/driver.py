@@ -6,17 +6,21 @@ classes of its own library. So the library is taken from each request, and neith
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import math
 import os
 import random
+import ssl
 import sys
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from types import ModuleType
 from typing import TYPE_CHECKING, Any, cast
 from urllib.parse import urlsplit
+
+import anyio
 
 from spotmesh.client.call import Exchange, ResumableCall
 from spotmesh.client.call_limiter import CallLimiter
@@ -33,6 +37,7 @@ RETRY_HEADER = "X-Stainless-Retry-Count"
 RESUMABLE_PATHS = ("/completions", "/responses", "/messages")
 CANCEL_TIMEOUT_S = 1.0
 POOL_POLL_INTERVAL_S = 0.05
+UPLOAD_PART_BYTES = 32 << 10
 ERROR_EVENT_MESSAGE = "the stream ended with an error event"
 _ENVELOPE_HEADERS = (RESUME_HEADER.lower(), "transfer-encoding", "content-length", "connection")
 
@@ -51,6 +56,20 @@ def create_request_id() -> str:
 @functools.cache
 def create_stream_type(implementation: type, library_base: type) -> type:
     return type(implementation.__name__, (implementation, library_base), {})
+
+
+class _PartedBody:
+    """The asynchronous write timeout bounds one part, so an upload that makes progress never expires."""
+
+    def __init__(self, body: bytes) -> None:
+        self._body = body
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        for start in range(0, len(self._body), UPLOAD_PART_BYTES):
+            yield self._body[start : start + UPLOAD_PART_BYTES]
+
+    def __iter__(self) -> Iterator[bytes]:
+        yield self._body
 
 
 def check_router_urls(router_urls: Sequence[str]) -> None:
@@ -102,6 +121,7 @@ def redirect_request(
     all_headers.update(headers)
     extensions = {**request.extensions, "timeout": {**request.extensions.get("timeout", {}), **timeouts}}
     copy = library.Request(request.method, url, headers=all_headers, content=body, extensions=extensions)
+    copy.stream = create_stream_type(_PartedBody, library.ByteStream)(body)
     return cast("Request", copy)
 
 
@@ -140,7 +160,8 @@ class CallDriver:
     def begin_exchange(self) -> tuple[float, Request]:
         """Return the delay before the next request, and that request."""
         if self.call.needs_new_id:
-            self._headers |= {ID_HEADER: create_request_id(), RETRY_HEADER: "1"}
+            request_id = str(uuid.uuid4()) if self.call.needs_random_id else create_request_id()
+            self._headers |= {ID_HEADER: request_id, RETRY_HEADER: "1"}
             if not self.call.response.cursor:
                 self._response_headers = {}
         self.error, self._exchange = None, self.call.begin_exchange(time.monotonic())
@@ -183,6 +204,16 @@ class CallDriver:
     def set_reply(self, response: Response, raw_body: bytes) -> None:
         self.call.response.set_reply(Reply(response.status_code, _get_plain_headers(response), raw_body))
 
+    @contextlib.contextmanager
+    def record_error(self) -> Iterator[None]:
+        """The libraries let some errors of a cut TLS connection pass unconverted."""
+        try:
+            yield
+        except self.library.TransportError as error:
+            self.error = error
+        except (ssl.SSLError, anyio.EndOfStream) as error:
+            self.error = self.library.ReadError(repr(error), request=self._request)
+
     def feed_data(self, data: bytes) -> bytes:
         return self.call.feed_data(data, time.monotonic())
 
@@ -199,6 +230,9 @@ class CallDriver:
         if self._has_reservation and not self.should_stop() and self.call.end_exchange(time.monotonic()):
             return True
         self.release_connection()
+        response = self.call.response
+        if self.call.conflict and not (response.has_ended or response.cursor or self.should_stop()):
+            response.set_reply(self.call.conflict)
         return False
 
     def check_end(self) -> None:

@@ -116,21 +116,21 @@ class ResumingTransport(BaseTransport):
                 delay_s, request = driver.begin_exchange()
                 time.sleep(delay_s)
                 last_events = b""
-                try:
-                    with contextlib.closing(self._send_exchange(driver, request)) as response:
-                        if not driver.accept_head(response):
-                            driver.set_reply(response, b"".join(response.iter_raw()))
-                        for data in () if response.is_closed else response.iter_raw():
-                            events = driver.feed_data(data)
-                            if driver.call.response.has_ended:
-                                # SDKs stop at the marker, and only a drained connection is used again.
-                                last_events += events
-                            elif events:
-                                yield events
-                            elif driver.should_stop():
-                                break
-                except driver.library.TransportError as error:
-                    driver.error = error
+                with (
+                    driver.record_error(),
+                    contextlib.closing(self._send_exchange(driver, request)) as response,
+                ):
+                    if not driver.accept_head(response):
+                        driver.set_reply(response, b"".join(response.iter_raw()))
+                    for data in () if response.is_closed else response.iter_raw():
+                        events = driver.feed_data(data)
+                        if driver.call.response.has_ended:
+                            # SDKs stop at the marker, and only a drained connection is used again.
+                            last_events += events
+                        elif events:
+                            yield events
+                        elif driver.should_stop():
+                            break
                 has_next_exchange = driver.end_exchange()
                 if last_events:
                     yield last_events
@@ -203,7 +203,7 @@ class AsyncResumingTransport(AsyncBaseTransport):
                 delay_s, request = driver.begin_exchange()
                 await anyio.sleep(delay_s)
                 last_events = b""
-                try:
+                with driver.record_error():
                     async with contextlib.aclosing(await self._send_exchange(driver, request)) as response:
                         if not driver.accept_head(response):
                             driver.set_reply(
@@ -218,8 +218,6 @@ class AsyncResumingTransport(AsyncBaseTransport):
                                     yield events
                                 elif driver.should_stop():
                                     break
-                except driver.library.TransportError as error:
-                    driver.error = error
                 has_next_exchange = driver.end_exchange()
                 if last_events:
                     yield last_events

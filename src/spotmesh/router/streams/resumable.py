@@ -187,7 +187,8 @@ class ResumableStream(EnvelopeStream):
 
     def fail(self, error: ApiError) -> None:
         # A client replaces its ID only after an HTTP status, which the next exchange gets.
-        needs_new_id = self.is_id_replaceable and error.status == 409 and self.has_head
+        is_id_refused = error.status == 409 or error.code == errors.CURRENT_ID_REFUSED.code
+        needs_new_id = self.is_id_replaceable and is_id_refused and self.has_head
         if (error in errors.ROUTER_FAULTS or needs_new_id) and self.release_client():
             return
         needs_replica = self._has_client_output or self.continuation_error
