@@ -3,6 +3,7 @@
 import contextlib
 import json
 import lzma
+import re
 
 import aiohttp
 from aiohttp import web
@@ -26,6 +27,10 @@ async def serve_recording(recording_file, upstream_url=None):
             url, headers = upstream_url + request.path, {"Content-Type": "application/json"}
             async with aiohttp.request(request.method, url, data=body, headers=headers) as reply:
                 replies[key] = reply.status, await reply.text()
+        if key not in replies and fields and fields.get("max_output_tokens") == 1:
+            # Such a request only counts its prompt, as does the reply to the same one with another limit.
+            pattern = re.escape(key).replace(re.escape('"max_output_tokens": 1'), r'"max_output_tokens": \d+')
+            key = next(filter(re.compile(pattern).fullmatch, replies), key)
         status, text = used_replies[key] = replies.get(key, (500, f"no recorded reply to {key}"))
         return web.Response(status=status, text=text)
 

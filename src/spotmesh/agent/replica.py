@@ -7,6 +7,7 @@ from collections import Counter
 from typing import TYPE_CHECKING, Literal, cast
 
 from spotmesh.agent.admission.capacity import Capacity
+from spotmesh.agent.admission.prefill_queue import PrefillQueue
 from spotmesh.agent.engine import CountingEngine, Engine, MemoryLimitedEngine, MonitoredEngine
 from spotmesh.agent.progress import ProgressMeter
 from spotmesh.agent.streams.generation import ForwardedGeneration
@@ -25,14 +26,19 @@ MEMORY_POLL_INTERVAL_S = 0.25
 
 class Replica:
     def __init__(
-        self, config: FleetConfig, identity: MachineIdentity, engine: Engine, slot_credential: str = ""
+        self,
+        config: FleetConfig,
+        identity: MachineIdentity,
+        engine: Engine,
+        slot_credential: str = "",
+        prefill: PrefillQueue | None = None,
     ) -> None:
         self.identity = identity
         self.slot_credential = slot_credential
         self.engine = engine
         self.token_counter = TokenCounter(engine) if isinstance(engine, CountingEngine) else None
         self.monitored_engine = engine if isinstance(engine, MonitoredEngine) else None
-        self.capacity = Capacity(config)
+        self.capacity = Capacity(config, prefill)
         self.bounds = self.capacity.bounds
         self.meter = ProgressMeter(config.replica, self.capacity.prefill, time.monotonic())
         self.sessions: list[WorkerSession] = []

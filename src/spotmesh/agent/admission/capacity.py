@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from spotmesh.agent.admission.client_shares import ShareAccount, ShareMeter
 from spotmesh.agent.admission.memory import KvMemory
+from spotmesh.agent.admission.prefill_queue import PrefillQueue
 from spotmesh.agent.admission.scheduler import PrefillScheduler
 from spotmesh.agent.cache.conversations import HeldConversations
 from spotmesh.agent.cache.prefix_index import PrefixIndex, PrefixMatch
@@ -41,9 +42,9 @@ class _Admission:
 
 
 class Capacity:
-    def __init__(self, config: FleetConfig) -> None:
+    def __init__(self, config: FleetConfig, prefill: PrefillQueue | None = None) -> None:
         self.bounds = derive_replica_bounds(config)
-        self.scheduler = PrefillScheduler(config.replica, self.bounds)
+        self.scheduler = PrefillScheduler(config.replica, self.bounds, prefill)
         self.prefill = self.scheduler.engine_queue
         self.memory = KvMemory()
         self.index = PrefixIndex()

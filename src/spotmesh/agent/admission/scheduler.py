@@ -25,8 +25,10 @@ class _HeldPrompt(NamedTuple):
 
 
 class PrefillScheduler:
-    def __init__(self, replica: ReplicaConfig, bounds: ReplicaBounds) -> None:
-        self.engine_queue = PrefillQueue(replica)
+    def __init__(
+        self, replica: ReplicaConfig, bounds: ReplicaBounds, engine_queue: PrefillQueue | None = None
+    ) -> None:
+        self.engine_queue = engine_queue or PrefillQueue(replica)
         """The caller adds each prompt that take_prompt() returns."""
         self._bounds = bounds
         self._queue = DeadlineQueue()

@@ -93,6 +93,8 @@ class HostedEngine(HttpEngine):
         self._permitted_endpoints: tuple[str, ...] = ()
         """Those that the probes have used. The key may lack the others."""
         self.response_shapes = RESPONSE_SHAPES
+        # A prompt may take as long as on a replica.
+        self.prefill_tokens_per_s = config.replica.prefill_tokens_per_s
 
     async def wait_until_ready(self) -> None:
         while True:

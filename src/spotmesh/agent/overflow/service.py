@@ -6,6 +6,7 @@ import time
 from msgspec.structs import replace
 
 from spotmesh.agent.engine import Engine
+from spotmesh.agent.overflow.parallel_prefill import PREFILL_TOKENS_PER_S, ParallelPrefill
 from spotmesh.agent.overflow.stream_limit import StreamLimit
 from spotmesh.agent.replica import Replica
 from spotmesh.agent.service import Agent
@@ -16,8 +17,6 @@ from spotmesh.protocol.replicas import OVERFLOW_REVISION, OVERFLOW_SLOT_PREFIX
 from spotmesh.protocol.slots import Offering
 
 LIMIT_INTERVAL_S = 0.25
-PREFILL_TOKENS_PER_S = 1e12
-"""The endpoint reads prompts in parallel, so no prompt queues behind another."""
 
 
 class _Host:
@@ -49,7 +48,7 @@ class OverflowAgent(Agent):
         self._admin_address = config.overflow.agents[name].admin_address
         self._limit = StreamLimit(max_count)
         config = replace(config, replica=rated, controllers={}, agent_admin_port=None)
-        super().__init__(config, host, Replica(config, host.identity, engine))
+        super().__init__(config, host, Replica(config, host.identity, engine, prefill=ParallelPrefill(rated)))
         self._apply_limit()
 
     def record_refusal(self, open_count: int) -> None:

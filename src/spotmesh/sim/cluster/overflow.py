@@ -4,7 +4,8 @@ import os
 
 from msgspec.structs import replace
 
-from spotmesh.agent.overflow.service import PREFILL_TOKENS_PER_S, OverflowAgent
+from spotmesh.agent.overflow.parallel_prefill import PREFILL_TOKENS_PER_S
+from spotmesh.agent.overflow.service import OverflowAgent
 from spotmesh.sim.cluster.spec import ProcessSpec
 from spotmesh.sim.engine import SleepingEngine
 

@@ -17,7 +17,7 @@ from spotmesh.agent.http_engine.responses.events import (
 
 
 class Entry(msgspec.Struct, array_like=True, gc=False):
-    """One delivered event of text or reasoning. After the seal, it has only a token_count."""
+    """One delivered event of text or reasoning. That of a keep-alive, or after the seal, has no text."""
 
     text: str
     event_count: int
@@ -35,6 +35,10 @@ class Prefix:
     blocks: list[Block] = field(default_factory=list)
     token_count: int = 0
     event_count: int = 0
+    reasoning_token_count: int = 0
+    """A lower bound, as in Entry."""
+    prompt_token_count: int | None = None
+    """Of the client's own prompt, once the server has counted it."""
     is_at_limit: bool = False
     """The continuation has one token, which is discarded, only to obtain the server's final events."""
     is_omitted: bool = False
@@ -54,6 +58,9 @@ def decode_prefix(transcript: bytes, client_size: int | None = None) -> Prefix:
     for entry in entries:
         if entry == "seal":
             raise NotResumableError("the client has output that cannot be continued")
+        prefix.event_count = entry.event_count
+        if not (entry.text or entry.token_count or entry.new_block):
+            continue
         if entry.new_block:
             prefix.blocks.append(Block(entry.new_block[0], id=entry.new_block[1]))
         if not prefix.blocks or entry.token_count < 0:
@@ -62,7 +69,7 @@ def decode_prefix(transcript: bytes, client_size: int | None = None) -> Prefix:
         for block in prefix.blocks[: entry.closed_count]:
             block.is_closed = True
         prefix.token_count += entry.token_count
-        prefix.event_count = entry.event_count
+        prefix.reasoning_token_count += entry.token_count * (prefix.blocks[-1].kind == "reasoning")
     if prefix.blocks and not prefix.blocks[-1].text:
         raise NotResumableError("the transcript ends in an empty block")
     if client_size and decode_prefix(transcript[:client_size]).token_count > client_size:
@@ -93,6 +100,9 @@ class Splicer:
         self._token_count = prefix.token_count
         self._is_at_limit = prefix.is_at_limit
         self._given_count = 0 if prefix.is_omitted else prefix.token_count
+        self._prompt_token_count = prefix.prompt_token_count
+        is_all_reasoning = prefix.blocks[-1].kind == "reasoning"
+        self._reasoning_token_count = prefix.token_count if is_all_reasoning else prefix.reasoning_token_count
         self._blocks: list[Block | None] = [replace(block) for block in prefix.blocks]
         self._indexes: dict[int, int] = {}
         """The client's index of each of the server's other blocks."""
@@ -107,7 +117,15 @@ class Splicer:
             closing_events = self._close_blocks()
             if self._is_at_limit:
                 response.counts = response.counts._replace(completion_tokens=0)
-            response.extend_final_event(event, self._blocks, self._token_count, self._given_count)
+            input_count = self._prompt_token_count or max(
+                0, response.counts.prompt_tokens - self._given_count
+            )
+            response.extend_final_event(event, self._blocks, self._token_count, input_count)
+            match event["response"].get("usage"):
+                case {"output_tokens_details": {"reasoning_tokens": int(count)} as details}:
+                    details["reasoning_tokens"] = self._reasoning_token_count + (
+                        0 if self._is_at_limit else count
+                    )
             return [*closing_events, (event, role)]
         if role not in (Role.OTHER, Role.DETAIL):
             return []

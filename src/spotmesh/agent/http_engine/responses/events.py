@@ -22,7 +22,7 @@ _PART_EVENT_TYPES = frozenset(
     | {f"response.{part}_part.{step}" for part in ("content", "reasoning") for step in ("added", "done")}
 )
 _TEXT_ITEM_TYPES = ("message", "reasoning")
-_OPENING_TYPES = ("response.created", "response.queued", "response.in_progress")
+OPENING_TYPES = ("response.created", "response.queued", "response.in_progress")
 
 
 def _format_part(block: Block, text: str) -> JsonObject:
@@ -92,7 +92,7 @@ class ResponseEvents:
     def read_event(self, event: JsonObject) -> Text | Role:
         """Classify the server's event, and give it the answer's identity. Raise if it reports a failure."""
         event_type = event["type"]
-        if event_type in _OPENING_TYPES:
+        if event_type in OPENING_TYPES:
             event["response"] = {"output": [], **event["response"], **self.identity}
             return Role.OPENING
         if event_type in LAST_EVENT_TYPES or event_type == "response.failed":
@@ -200,12 +200,12 @@ class ResponseEvents:
         ]
 
     def extend_final_event(
-        self, event: JsonObject, blocks: list[Block | None], token_count: int, given_count: int
+        self, event: JsonObject, blocks: list[Block | None], token_count: int, input_count: int
     ) -> None:
         """Make a continuation's final event describe the whole answer.
 
         blocks is the client's output, with None for each other block. token_count is that of the prefix,
-        of which given_count were in the prompt.
+        and input_count that of the client's prompt.
         """
         response = event["response"]
         other_items = [item for item in response["output"] if item["type"] not in _TEXT_ITEM_TYPES]
@@ -215,9 +215,11 @@ class ResponseEvents:
         if response.get(LIMIT_FIELD):
             response[LIMIT_FIELD] += token_count
         if usage := response.get("usage"):
-            usage["input_tokens"] = input_tokens = max(0, usage["input_tokens"] - given_count)
+            usage["input_tokens"] = input_count
             usage["output_tokens"] = self.counts.completion_tokens + token_count
-            usage["total_tokens"] = input_tokens + usage["output_tokens"]
+            usage["total_tokens"] = input_count + usage["output_tokens"]
+            if (details := usage.get("input_tokens_details")) and details.get("cached_tokens"):
+                details["cached_tokens"] = min(details["cached_tokens"], input_count)
 
     def _add_indexes(self, event: JsonObject) -> None:
         """llama.cpp omits them, and OpenAI's SDKs need them to assemble a response."""

@@ -46,7 +46,7 @@ from spotmesh.agent.http_engine.responses.events import (
     ResponseEvents,
     get_prompt_items,
 )
-from spotmesh.agent.http_engine.responses.probe import generate_one_token
+from spotmesh.agent.http_engine.responses.probe import ProbeResult, generate_one_token
 from spotmesh.agent.http_engine.responses.relay import (
     ResponseRelay,
     Shape,
@@ -97,8 +97,8 @@ class ResponseExchange:
         self._fields = fields = decode_client_fields(start, traits)
         identity = {"id": start.completion_id, "model": fields["model"], "created_at": start.created}
         self._response = ResponseEvents(identity)
-        self._counted_replies: list[JsonObject] = []
-        """The responses of one token that counted a continuation's baseline, and then its prompt."""
+        self._counted_reply: JsonObject | None = None
+        """The response of one token that counted a continuation's prompt."""
         fields |= FIXED_FIELDS
         pin_repetition_penalty(fields, traits)
         self._options = {RAW_MESSAGES_FIELD: True} if traits.reports_raw_responses else {}
@@ -205,9 +205,9 @@ class ResponseExchange:
     async def _continue_as_chat(
         self, fields: JsonObject, relay: ResponseRelay, opening: ContinuationOpening
     ) -> None:
-        if not (chat_fields := translate_to_chat(fields)) or len(self._counted_replies) < 2:
+        if not (chat_fields := translate_to_chat(fields)) or self._counted_reply is None:
             raise NotResumableError(f"the continuation has no equivalent on {CHAT_PATH}")
-        translator = ChatTranslator(self._counted_replies[-1], opening, relay.handle_decoded_event)
+        translator = ChatTranslator(self._counted_reply, opening, relay.handle_decoded_event)
         await self._client.read_payloads(
             CHAT_PATH, chat_fields, translator.handle_payload, self._generation.record_activity
         )
@@ -264,14 +264,22 @@ class ResponseExchange:
             raise NotResumableError("the chat template would trim the end of the prefix")
         if await has_special_token(self._client, " ".join(block.text for block in prefix.blocks)):
             raise NotResumableError("the prefix spells a special token")
-        # A template may add tokens to a continued message, so the baseline is a message of one token.
-        baseline = Prefix([Block("text", "a", "msg_probe")], 1) if shape == ("text",) else Prefix()
-        baseline_count = prompt_count = None
+        prompt_count = None
         with contextlib.suppress(RequestRejectedError):
-            baseline_count = await self._fetch_prompt_count(baseline) - baseline.token_count
-            prompt_count = await self._fetch_prompt_count(prefix)
+            prefix.prompt_token_count = baseline_count = (
+                await self._count_prompt(Prefix())
+            ).prompt_token_count
+            if shape == ("text",):
+                # A template may add tokens to a continued message, so the baseline is a message of one token.
+                baseline = Prefix([Block("text", "a", "msg_probe")], 1)
+                baseline_count = (await self._count_prompt(baseline)).prompt_token_count - 1
+            counted = await self._count_prompt(prefix)
+            prompt_count, self._counted_reply = counted.prompt_token_count, counted.reply
             prefix.token_count = max(prefix.token_count, prompt_count - baseline_count)
-        if baseline_count and baseline_count + prefix.token_count == self._max_model_len:
+        if (
+            prefix.prompt_token_count
+            and prefix.prompt_token_count + prefix.token_count == self._max_model_len
+        ):
             prefix.is_at_limit = prefix.is_omitted = True
             return self._fields | {LIMIT_FIELD: 1}
         max_prompt_count = (self._max_model_len or 0) - (self._fields.get(LIMIT_FIELD) or 1)
@@ -284,14 +292,13 @@ class ResponseExchange:
         fields = replace_seed(self._fields, self._traits, prefix.token_count)
         return build_continuation(fields, prefix)
 
-    async def _fetch_prompt_count(self, prefix: Prefix) -> int:
+    async def _count_prompt(self, prefix: Prefix) -> ProbeResult:
         fields = build_continuation(self._fields, prefix) if prefix.blocks else self._fields
         result = await generate_one_token(self._client, fields)
         self._generation.record_activity()
         if not result.prompt_token_count:
             raise NotResumableError("the engine reported no token count for the prompt")
-        self._counted_replies.append(result.reply)
-        return result.prompt_token_count
+        return result
 
     def _get_token_limit(self, fields: JsonObject) -> float:
         limits = (fields.get(name) for name in (LIMIT_FIELD, "max_tokens", "n_predict"))

@@ -5,6 +5,8 @@ such text. All that follows the last text, and all from the first tool call on, 
 """
 
 import contextlib
+import itertools
+import time
 from collections.abc import Collection, Iterator, Set
 
 import msgspec
@@ -22,6 +24,7 @@ from spotmesh.agent.http_engine.responses.blocks import Block, Kind, Role, Text
 from spotmesh.agent.http_engine.responses.continuation import Entry, Prefix, Splicer
 from spotmesh.agent.http_engine.responses.events import (
     LAST_EVENT_TYPES,
+    OPENING_TYPES,
     ResponseEvents,
 )
 from spotmesh.agent.http_engine.sse import ServerEvent, format_typed_events
@@ -29,6 +32,8 @@ from spotmesh.protocol.usage import read_reported_usage
 
 Shape = tuple[Kind, ...]
 """The kinds of a prefix's blocks."""
+KEEP_ALIVE_INTERVAL_S = 10.0
+"""Between events while output is withheld. Codex gives up after 300 s with only comments."""
 _LABELS: dict[Kind, str] = {"text": CONTENT, "reasoning": REASONING_LABELS[0]}
 
 
@@ -99,6 +104,9 @@ class ResponseRelay:
         self._held_token_count = 0
         """One for each held event with a delta, since no event has a count."""
         self._is_held_resumable = True
+        self._is_opened = prefix.event_count > 0
+        """An earlier replica has sent the events that open the response."""
+        self._keep_alive_at: float | None = None
 
     def handle_event(self, server_event: ServerEvent) -> bool:
         """Return True after the last event."""
@@ -111,6 +119,9 @@ class ResponseRelay:
     def handle_decoded_event(self, event: JsonObject) -> bool:
         with convert_malformed_reply():
             role = self._response.read_event(event)
+            if role is Role.OPENING and self._is_opened:
+                self._generation.record_activity()
+                return False
             if self._opening and isinstance(role, Text):
                 self._opening.add_text(role.text)
             elif self._opening and role is Role.OTHER:
@@ -220,6 +231,28 @@ class ResponseRelay:
             self._generation.record_tokens(token_count, None)
         else:
             self._release_events(token_count)
+        if self._is_withholding:
+            self._send_keep_alive_if_due(time.monotonic())
+
+    def _send_keep_alive_if_due(self, now: float) -> None:
+        """OpenAI's SDKs accept no event before `response.created`, so the opening events go first."""
+        if self._keep_alive_at is None:
+            self._keep_alive_at = now + KEEP_ALIVE_INTERVAL_S
+        if now < self._keep_alive_at:
+            return
+        self._keep_alive_at, held = now + KEEP_ALIVE_INTERVAL_S, self._held_events
+        events = [
+            *itertools.takewhile(lambda event: event["type"] in OPENING_TYPES, held),
+            {"type": "keepalive"},
+        ]
+        first_number = self._event_count - len(held)
+        del held[: len(events) - 1]
+        for number, event in enumerate([*events, *held], first_number):
+            event["sequence_number"] = number
+        self._event_count += 1
+        self._text_event_count = max(0, self._text_event_count - (len(events) - 1))
+        entry = Entry("", first_number + len(events), 0, token_count=0)
+        self._output.add_events(format_typed_events(events), 0, msgspec.json.encode(entry) + b"\n")
 
     def _release_events(self, token_count: int) -> None:
         if not self._is_held_resumable:
