@@ -179,6 +179,7 @@ class Operator:
 
     def erase_control_store(self):
         self.service.control_store.replace_values({})
+        self._excuse_new_service()
 
     def restore_control_store(self):
         self.service.control_store.replace_values(self.service.control_store.backup)
@@ -319,10 +320,17 @@ class Operator:
         if failure == "site_failure":
             service.agent_backups = {}
         yield
-        has_log = any(HEAD_KEY in store.values for store in service.stores[: service.shard_count])
-        if not (has_log or service.control_store.values or service.agent_backups):
-            self.client.completions.clear()  # This is a new service.
+        self._excuse_new_service()
         self._start_processes(LATE_AGENT_DELAY_S if failure == "late_agent" else 0.1)
+
+    def _excuse_new_service(self):
+        """No ID stays protected once every store is empty and no process has a checkpoint."""
+        service = self.service
+        has_log = any(HEAD_KEY in store.values for store in service.stores[: service.shard_count])
+        checkpoints = [] if service.router.is_killed else service.router.client.list_witnessed_checkpoints()
+        has_survivor = service.agent_backups or any(item.position for item in checkpoints)
+        if not (has_log or service.control_store.values or has_survivor):
+            self.client.completions.clear()
 
     def _stop_processes(self):
         self.service.router.kill()

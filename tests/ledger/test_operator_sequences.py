@@ -120,6 +120,7 @@ REGRESSIONS = {
     "shards-6": "list_shards 2, discard_full_log 0",
     "shards-10": "list_shards 2, interrupt_reshard, erase 1, recover 1",
     "paused importer": "list_shards 2, interrupt_reshard, back_up, pause_importers, restore 0, recover 0",
+    "longer list": "list_shards 2, pause_importers, stop_store 0, list_shards 4, recover 1, recover 3",
     "late agent": "edit_list 2, erase_control_store, erase 0 late_agent",
 }
 

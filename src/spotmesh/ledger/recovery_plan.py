@@ -141,6 +141,10 @@ def _plan_step(
         is_affected |= parent_index in plan.steps
     if not is_affected:
         return None
+    for other_index, other in layout.shards.items():
+        if (record := other.unfinished_import) and Ownership(other_index, record.shard_count).includes(index):
+            # The parent may have sealed, and then this import still brings the IDs.
+            _require_stores(layout, layout.errors.keys() & {other_index % record.parent_shard_count})
     # Without a record of its own, the shard leaves the other recorded shards their IDs.
     last_records = [records[index]] if index in records else records.values()
     last_count = max((record.shard_count for record in last_records), default=0)
