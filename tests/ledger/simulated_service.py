@@ -50,6 +50,8 @@ class SimulatedStore(MemoryStore):
         self.generation = 1 if has_generations else None
         self.is_down = False
         self.backup = {}
+        self.clients = set()
+        """Those that are open."""
 
     def replace_values(self, values):
         self.values = dict(values)
@@ -79,6 +81,7 @@ class StoreClient:
     def __init__(self, service, store):
         self._service, self._store, self._process = service, store, CURRENT_PROCESS.get()
         self.generation = None
+        store.clients.add(self)
 
     async def read_range(self, *arguments):
         await self._wait_for_store()
@@ -107,7 +110,7 @@ class StoreClient:
         yield
 
     async def close(self):
-        pass
+        self._store.clients.discard(self)
 
     async def _wait_for_store(self):
         await asyncio.sleep(STORE_DELAY_S)
@@ -146,6 +149,7 @@ class SimulatedService:
         self.agent_backups = {}
         self.shard_count = 1
         """The length of ledger.shards in the file. A process reads it at its start."""
+        self.worker_count = 1
         self.servers = {}
         """By name, the process."""
         self.router = None
@@ -166,7 +170,9 @@ class SimulatedService:
             )
             for index in range(self.shard_count)
         ]
-        router = RouterConfig(region="east", address="a:1", admin_address="a:2", worker_count=1)
+        router = RouterConfig(
+            region="east", address="a:1", admin_address="a:2", worker_count=self.worker_count
+        )
         config = create_service_config(LedgerConfig(shards, self.retention_s), None)
         return msgspec.structs.replace(config, control_store=EtcdConfig({}), routers={ROUTER_NAME: router})
 

@@ -18,6 +18,7 @@ from spotmesh.ledger import log_reader, ownership, verdicts
 from spotmesh.ledger.format import NEEDS_CONFIRMATION, build_records
 from spotmesh.ledger.importer import Importer
 from spotmesh.ledger.log import RequestLog
+from spotmesh.ledger.recovery import recover_log
 from spotmesh.ledger.resharding import ReshardError, list_children, list_sealable_parents, start_import
 from spotmesh.protocol.ledger import Verdict, make_revocation
 from spotmesh.store.base import StoreUnavailableError
@@ -242,3 +243,19 @@ def test_child_with_a_slow_clock_refuses_a_uuid7_that_its_parent_had_trimmed():
     shard.clocks[child].skew_s = -100
     assert run_now(Importer(stores, child, 0, lambda *_: None, child._clock).run_step())
     assert shard.commit(child, request_id, 2) is Verdict.EXPIRED
+
+
+def test_importer_with_a_fast_clock_stores_no_future_watermark():
+    shard = LogFixture(retention_s=3600)
+    stores, parent = [shard.store, MemoryStore()], shard.start_log(shard_count=2)
+    run_now(recover_log(shard.store, 0, 1, int(shard.time.get_wall_s() * 1000)))
+    shard.advance(parent, 100)
+    run_now(start_import(stores, *run_now(list_children(stores)), 1))
+    assert run_now(parent.append_seal())
+    shard.store = stores[1]
+    child = shard.start_log(1, 2)
+    clock = shard.clocks[child]
+    clock.skew_s = 8 * 3600
+    child.wall_clocks.set_router_offsets([shard.time.get_wall_s() - clock.clock.get_monotonic_s()])
+    assert run_now(Importer(stores, child, 0, lambda *_: None, clock.clock).run_step())
+    assert child.head.watermark_ms < shard.time.get_wall_s() * 1000

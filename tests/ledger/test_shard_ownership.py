@@ -6,8 +6,9 @@ import pytest
 
 from spotmesh.ledger import service as service_module
 from spotmesh.ledger.ownership import read_shard
+from spotmesh.protocol.ledger import Verdict
 from tests.ledger.operator_model import simulate_operator
-from tests.support.ledger_model import make_key, run_now
+from tests.support.ledger_model import format_uuid7_for_shard, make_key, run_now
 
 
 @pytest.fixture
@@ -132,3 +133,27 @@ def test_server_does_not_repeat_a_seal_after_both_stores_were_restored(operator)
     run_steps(operator, "erase 1, restore 0, recover 0, wait 3")
     assert get_ownerships(operator) == [(0, 1), None]
     assert is_serving(operator)
+
+
+@pytest.mark.parametrize(
+    "steps", ["list_shards 2", "list_shards 2, reshard", "list_shards 4, reshard, reboot"]
+)
+def test_server_closes_the_stores_of_other_shards_after_each_use(operator, steps):
+    run_steps(operator, f"{steps}, wait 1")
+    service = operator.service
+    assert [len(store.clients) for store in service.stores[: service.shard_count]] == [
+        1
+    ] * service.shard_count
+
+
+def test_commit_that_moves_to_a_child_keeps_its_timeout(operator):
+    run_steps(operator, "list_shards 2, interrupt_reshard")
+    service, verdicts = operator.service, []
+    client = service.router.client
+    client._shards[0].handle_verdicts = lambda *_: None
+    client.commit(make_key(format_uuid7_for_shard(service.loop.time(), 1, 2)), 1, verdicts.append)
+    service.run_for(4)
+    operator.pause_importers()
+    assert (client._owners[1], verdicts) == (client._shards[1], [])
+    service.run_for(3)
+    assert verdicts == [Verdict.UNAVAILABLE]
