@@ -9,7 +9,7 @@ their time; [the manual](../docs/README.md) describes it today.
 | --- | --- |
 | How does an answer survive its replica? | [A stream's life](decisions/stream-lifecycle.md), [real engines](decisions/http-engine.md), [tool calls and reasoning](decisions/resumable-answers.md), [hung engines](decisions/engine-progress.md), [their four states](decisions/progress-states.md), [parsers](decisions/parser-probes.md), [Messages as a chat](decisions/messages-through-chat.md) |
 | How does it survive its router or region? | [Reconnection](decisions/streams-survive-routers.md), [slow routers](decisions/slow-routers-and-transports.md), [cut-off routers](decisions/isolated-routers.md), [a lost region](decisions/region-loss.md) |
-| How does a request ID complete only once? | [The ledger](decisions/ledger.md), [confirmations](decisions/commit-confirmation.md), [cold starts](decisions/cold-start.md), [many workers](decisions/ledger-pacing.md), [adding shards](decisions/adding-ledger-shards.md), [partitions](decisions/ledger-forwarding.md), [etcd members](decisions/member-supervisor.md) |
+| How does a request ID complete only once? | [The ledger](decisions/ledger.md), [confirmations](decisions/commit-confirmation.md), [cold starts](decisions/cold-start.md), [many workers](decisions/ledger-pacing.md), [adding shards](decisions/adding-ledger-shards.md), [losing one](decisions/shard-ownership.md), [partitions](decisions/ledger-forwarding.md), [etcd members](decisions/member-supervisor.md) |
 | Which requests are refused? | [Deadlines](decisions/deadline-admission.md), [priorities](decisions/priority-limits.md), [slow processes](decisions/slow-processes.md), [credit](decisions/admission.md), [overloaded routers](decisions/overload-control.md), [one slow worker](decisions/slow-worker.md), [stalls](decisions/stall-tolerance.md), [playout](decisions/link-playout.md) |
 | What happens in a partition? | [Isolated routers](decisions/isolated-routers.md), [a region's loss](decisions/region-loss.md) |
 | Which replica gets a request? | [Routing by conversation](decisions/routing.md), [the link to replicas](decisions/router-link.md), [how many links](decisions/link-budget.md), [cells](decisions/cell-windows.md), [replicas that stall](decisions/stalling-replicas.md) |

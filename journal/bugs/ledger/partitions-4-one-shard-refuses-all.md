@@ -15,3 +15,9 @@ not. IDs in the stored log do not count: the store may be left from an earlier u
 
 **Limit.** If all routers and that shard's servers restart too, IDs are refused until the other shard is back. That case of
 the test is expected to fail.
+
+**After 0.4.0.** A server now [compares its log with the other shards'](../../decisions/shard-ownership.md), so a store that is left from an earlier layout halts, and stored IDs can count as use.
+That case of the test passes. If a parent's store is down, its record in the control store takes its place.
+
+**What remains.** Without either, a child cannot tell a sealed parent from one that has taken its IDs back. A shard that has never had an ID may stem from a lost shard 0 ([shards-5](shards-5-longer-list-hides-checkpoints.md)).
+In both cases a new router waits for the other shard. `test_router_that_starts_while_a_parents_store_is_down_uses_the_child` in `tests/ledger/test_shard_ownership.py` has the first as an expected failure.
