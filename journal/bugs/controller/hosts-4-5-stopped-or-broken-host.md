@@ -12,6 +12,8 @@ Working on these showed two faults in the first fix of [capacity-5](capacity-5-t
 - It freed a host whenever nothing was loading. By reading, a revision that does not boot would have taken one host after another during its backoff.
 - Unanswered launches that filled a reservation closed it, and the policy does not count launches in a closed offering. So it bought the same replicas elsewhere.
 
+The first fix of hosts-4 failed the tester's second script. Under load, the host's last report has streams, so its record stays `draining` for 300 s. A silent drain now counts as overdue too.
+
 **Rejected.** Keeping failures per host needs the host to learn that its agent's engine never became ready, and a new field in its protocol.
 
 **Cost.** A revision that boots nowhere takes one working host until the rollout is suspended. With two broken hosts, the revision can still be blamed.

@@ -213,7 +213,7 @@ class ServiceStatus(msgspec.Struct, frozen=True, kw_only=True):
     replicas_by_region: dict[str, int] = {}
     """Open slot records by region, including regions that the configuration no longer has."""
     overdue_terminations_by_revision: dict[str, int] = {}
-    """Those of replicas_by_revision that have been `terminating` for over 45 s."""
+    """Those of replicas_by_revision that have been `terminating`, or `draining` and silent, for over 45 s."""
     unconfigured_agents: dict[str, int] = {}
     """By a region that the configuration lacks, the agents that report from it without a slot record."""
     controller_urls: dict[str, str] = {}

@@ -47,8 +47,8 @@ def list_serving_revisions(world):
     return sorted(machine.identity.revision for machine in world.list_ready_machines())
 
 
-@pytest.mark.parametrize("keeps_record", [False, True])
-def test_rollout_completes_beside_a_stopped_host(start_hosts, keeps_record):
+@pytest.mark.parametrize(("keeps_record", "stream_count"), [(False, 0), (True, 0), (True, 1)])
+def test_rollout_completes_beside_a_stopped_host(start_hosts, keeps_record, stream_count):
     world = start_hosts()
     market = world.markets["r0"]
     machine, terminate_machine = market.machines[0], market.terminate_machine
@@ -60,13 +60,16 @@ def test_rollout_completes_beside_a_stopped_host(start_hosts, keeps_record):
 
     if keeps_record:
         market.terminate_machine, machine.is_draining = terminate_on_running_host, True
+        machine.stream_count = stream_count
         world.schedule(2, setattr, machine, "is_silent", True)
     else:
         market.capacity["on-demand"] = HOST_COUNT - 1
         market.end_machine(machine, "stopped")
     world.run_for(3)
     world.change_settings(revision="2")
-    world.run_until(lambda: get_rollout_progress(world.leader.get_status(), "2").is_complete, 400)
+    world.run_until(
+        lambda: get_rollout_progress(world.leader.get_status(), "2").is_complete, 200 if keeps_record else 400
+    )
     world.run_until(lambda: list_serving_revisions(world) == ["2"] * 3, 90)
 
 

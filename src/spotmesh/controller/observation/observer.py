@@ -18,6 +18,7 @@ from spotmesh.controller.observation.prices import PriceFeed
 from spotmesh.controller.observation.reachability import LINK_TIMEOUT_S, Reachability
 from spotmesh.controller.observation.region_losses import RegionLosses
 from spotmesh.controller.observation.routers import RouterRegistry
+from spotmesh.controller.state.lifecycle import ACTIVE_STATES
 from spotmesh.controller.state.mirror import StoreMirror
 from spotmesh.controller.state.record_times import RecordTimes
 from spotmesh.controller.state.settings_backup import SettingsSigner
@@ -228,10 +229,9 @@ class Observer:
 
     def is_termination_overdue(self, record: SlotRecord) -> bool:
         """Then its host or API does not answer, and nothing should wait for its slot."""
-        return (
-            record.state == "terminating"
-            and self.get_time() - record.state_changed_at > TERMINATION_TIMEOUT_S
-        )
+        agent = self.registry.get_agent(record) if record.state == "draining" else None
+        progress_at = max(record.state_changed_at, agent.reported_at if agent else self.started_at)
+        return record.state not in ACTIVE_STATES and self.get_time() - progress_at > TERMINATION_TIMEOUT_S
 
     def count_reporting_agents(self) -> int:
         now = self.get_time()
