@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from spotmesh.controller.state.keys import SUMMARY_KEY
 from spotmesh.controller.state.slot_ids import SlotIds
 from spotmesh.protocol.slot_credentials import requires_credential
 from tests.support.control_plane.world import build_config
@@ -139,3 +140,17 @@ def test_rollout_with_the_earlier_image_is_explained_and_ends_no_replica(start_w
     world.run_for(200)
     assert set(machines) <= set(world.list_ready_machines())
     assert "slots of revision 2 lack the slot's credential" in " ".join(world.leader.get_status().warnings)
+
+
+@pytest.mark.parametrize("is_summary_upgraded", [False, True])
+def test_earlier_image_starts_again_after_a_teardown(start_world, monkeypatch, is_summary_upgraded):
+    world = start_fleet_without_credentials(start_world, monkeypatch)
+    world.change_settings(mode="teardown")
+    world.run_for(30)
+    world.restart_controllers(after_s=3)
+    world.run_for(1)
+    if not is_summary_upgraded:
+        world.store.values[SUMMARY_KEY] = b'{"decisions": [{"time": 0, "action": "lead", "reason": ""}]}'
+    world.run_for(20)
+    world.change_settings(mode="running")
+    world.run_until(lambda: world.leader.get_status().ready_replicas == 2, 60)

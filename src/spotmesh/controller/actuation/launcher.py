@@ -96,7 +96,7 @@ class Launcher:
         self._probe_locks: defaultdict[Offering, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     def launch_replicas(self, launch: Launch, revision: str) -> None:
-        has_credential = self._observer.authenticator.supports_credentials(revision)
+        has_credential = self._observer.authenticator.supports_credentials(revision, self._observer.revision)
         for _ in range(launch.count):
             record = SlotRecord(
                 slot_id=self._observer.slot_ids.generate_id(self._rng, has_credential=has_credential),

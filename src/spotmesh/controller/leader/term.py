@@ -193,7 +193,10 @@ class Term:
             is_initial_fleet_ready = is_settled or ready_count >= plan.target_replicas
         return LeaderSummary(
             needed_replicas=round(plan.needed_replicas, 1) if plan else previous.needed_replicas,
-            scheduled_replicas=plan.scheduled_replicas if plan else previous.scheduled_replicas,
+            scheduled_replicas=plan.scheduled_replicas if plan else previous.scheduled_replicas or 0.0,
+            uncredentialed_revisions=self._observer.authenticator.list_uncredentialed_revisions(
+                previous, self._observer.revision
+            ),
             target_replicas=plan.target_replicas if plan else previous.target_replicas,
             is_initial_fleet_ready=is_initial_fleet_ready,
             is_store_unverified=reconciler.slot_limit.is_store_unverified,

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 
 from spotmesh.controller.observation.agents import AgentRegistry
 from spotmesh.controller.observation.markets import Market
+from spotmesh.controller.state.keys import LeaderSummary
 from spotmesh.controller.state.mirror import StoreMirror
 from spotmesh.controller.state.record_times import RecordTimes
 from spotmesh.controller.state.slot_ids import SlotIds
@@ -58,12 +59,20 @@ class ReportAuthenticator:
         is_confirmed = record is not None or self._slot_ids.is_issued(identity.slot_id)
         return is_confirmed and not self._is_contested(identity)
 
-    def supports_credentials(self, revision: str) -> bool:
+    def supports_credentials(self, revision: str, current_revision: str) -> bool:
         """A revision that 0.3.0 launched may still have that release's image, whose agent sends none."""
         identities = (agent.report.identity for agent in self._registry.agents.values())
-        return revision not in self._count_slots_without_credential() and not any(
+        revisions = self.list_uncredentialed_revisions(self._mirror.summary, current_revision)
+        return revision not in revisions and not any(
             item.revision == revision and len(item.slot_id) == PREFIX_LENGTH for item in identities
         )
+
+    def list_uncredentialed_revisions(self, summary: LeaderSummary, current_revision: str) -> tuple[str, ...]:
+        """The summary remembers them, because a revision can return after its last replica has ended."""
+        revisions = {*summary.uncredentialed_revisions, *self._count_slots_without_credential()}
+        if summary.decisions and summary.scheduled_replicas is None:
+            revisions.add(current_revision)
+        return tuple(sorted(revisions))
 
     def list_warnings(self) -> list[str]:
         oldest_time = self._get_time() - REJECTION_RETENTION_S

@@ -50,7 +50,8 @@ class LeaderSummary(msgspec.Struct, frozen=True):
     """What only the leader knows. Standbys show it in their status, and the next leader continues from it."""
 
     needed_replicas: float | None = None
-    scheduled_replicas: float = 0.0
+    scheduled_replicas: float | None = None
+    """None before the first term, and as 0.3.0 stored it."""
     target_replicas: int | None = None
     is_store_unverified: bool = False
     is_initial_fleet_ready: bool = False
@@ -65,5 +66,7 @@ class LeaderSummary(msgspec.Struct, frozen=True):
     flapping_slot_times: dict[str, float] = {}
     """By slot ID, when a replica with repeated network outages was last seen in one."""
     flapping_region_times: dict[str, float] = {}
+    uncredentialed_revisions: tuple[str, ...] = ()
+    """Those that 0.3.0 launched. Their images may send no slot credential."""
     stream_duration_s: float | None = None
     """The mean, as last measured under steady traffic."""

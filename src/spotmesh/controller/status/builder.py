@@ -66,7 +66,7 @@ def build_status(
         min_regions=config.min_regions,
         max_replicas=config.max_replicas,
         needed_replicas=summary.needed_replicas,
-        scheduled_replicas=summary.scheduled_replicas,
+        scheduled_replicas=summary.scheduled_replicas or 0.0,
         target_replicas=summary.target_replicas,
         is_initial_fleet_ready=summary.is_initial_fleet_ready,
         replicas=dict(Counter(record.state for record in mirror.records.values())),
