@@ -52,3 +52,12 @@ An existing test caught it.
 
 - A geography that sells nothing keeps one slot of a full fleet empty, because only a launch call shows that it sells again.
 - A rollout on a full reservation lacks the reserve for a load time per host.
+
+The offline results are the same in every printed digit before and after, as cost / unserved per million. Weeks are seed 0 of `purchasing.py`. Storms are 32 seeds of `storms.py` on `global-storm.yaml`.
+
+| World | Default | With a reservation of 80 |
+| --- | --- | --- |
+| ample | 0.4184 / 73 | 0.3924 / 63 |
+| tight | 0.4118 / 94 | 0.3833 / 127 |
+| pools | 0.2671 / 30 | 0.4084 / 29 |
+| storms: cascade, independent, cloud, long | 0.3729 / 3,906; 0.3686 / 1,096; 0.3662 / 2,371; 0.3724 / 6,020 | |

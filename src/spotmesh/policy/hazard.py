@@ -198,8 +198,13 @@ class HazardModel:
     def get_drop_duration_s(self) -> float:
         return self.state.drop_duration_s.estimate_ratio(PRIOR_DROP_DURATION_S, SEVERITY_WEIGHT)
 
-    def predict_preemptions(self, now: float, held_counts: Sequence[int]) -> dict[int, int]:
-        """Return, for each pool in a drop, how many more notices follow if its rate of notices continues."""
+    def predict_preemptions(
+        self, now: float, held_counts: Sequence[int], ready_counts: Sequence[int]
+    ) -> dict[int, int]:
+        """Return, for each pool in a drop, how many more notices follow if its rate of notices continues.
+
+        Loads that started during the drop are left out. Each would get a successor, and that one the next.
+        """
         predictions = {}
         for index in self.dropping_pools:
             drop = self._pools[index].drop
@@ -211,7 +216,8 @@ class HazardModel:
             interval_s = elapsed_s / (drop.preempted_count - 1)
             if now - drop.last_preemption_at <= 3 * interval_s + 1:
                 remaining_s = max(self.get_drop_duration_s() - elapsed_s, 0.0)
-                predictions[index] = min(round(remaining_s / interval_s), held_counts[index])
+                exposed_count = max(drop.held_count - drop.preempted_count, ready_counts[index])
+                predictions[index] = min(round(remaining_s / interval_s), held_counts[index], exposed_count)
         return predictions
 
     def _get_age_s(self, pool: PoolState, now: float) -> float:

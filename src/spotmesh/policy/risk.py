@@ -139,7 +139,9 @@ class RiskPolicy(Planner):
         if overflow != self._overflow:
             self._overflow, self._sized_units = overflow, None
         # Replicas whose notices are still to come are replaced now.
-        self._predicted_preemptions = self._hazard.predict_preemptions(snapshot.now, held.by_pool)
+        self._predicted_preemptions = self._hazard.predict_preemptions(
+            snapshot.now, held.by_pool, draft.ready.by_pool
+        )
         for pool, count in self._predicted_preemptions.items():
             held.add_replicas(pool, -count)
             draft.ready.add_replicas(pool, -min(count, draft.ready.by_pool[pool]))
