@@ -10,6 +10,8 @@
 A delta that has only such fields waits for the next text or the end. It may be output that no replica can continue, such as a `refusal`, and a cut must not repeat it.
 `include_reasoning: false` also removes `reasoning_details`.
 
+On `/v1/responses`, an unknown event had the same effect. One that belongs to no item and has no delta now travels with the next text.
+
 **Rejected.** Sealing the stream at an unknown field would have made every answer of such an endpoint unresumable.
 
 **Cost.** One set comparison for each event. An event with such a field is not merged with its neighbors.

@@ -357,3 +357,12 @@ async def test_thinking_decides_whether_the_model_reasons(options, thinking_type
     assert [
         text for _, _, text in assemble_answer("messages", decode_answer(generation))[0]
     ] == expected_texts
+
+
+async def test_image_for_a_text_model_is_the_requests_fault():
+    error = {"code": 500, "message": "image input is not supported - hint: provide the mmproj"}
+    body = build_body("messages") | {"messages": [{"role": "user", "content": [IMAGE]}]}
+    async with open_engine() as (server, engine):
+        server.scripted_reply = 500, json.dumps({"error": error}).encode()
+        status, reply = (await run_attempts(engine, "messages", body, 1)).outcome.result()
+    assert (status, reply["error"]["message"]) == (400, "image input is not supported")

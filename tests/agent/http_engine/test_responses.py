@@ -71,3 +71,16 @@ async def test_resumed_response_has_the_usage_of_the_clients_prompt_and_all_reas
             # The token that opens the reasoning has no event.
             counts = [each["output_tokens_details"]["reasoning_tokens"] for each in (usage, expected)]
             assert counts[0] - counts[1] in (0, 1)
+
+
+async def test_unknown_event_without_output_does_not_stop_the_stream():
+    async with open_server(is_vllm=False, script="So it is and was") as (server, engine):
+        create_answer = server.create_answer
+
+        def add_unknown_event(path, fields):
+            opening, *events = create_answer(path, fields)
+            return [opening, {"type": "response.rate_limits", "remaining": 3}, *events]
+
+        server.create_answer = add_unknown_event
+        generation = await run_attempts(engine, "responses", build_body("responses"))
+    assert len(generation.outputs) == 5 and b"response.rate_limits" in generation.outputs[0][0]

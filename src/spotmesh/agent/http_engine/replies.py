@@ -26,6 +26,8 @@ UNAVAILABLE_STATUSES = frozenset({401, 403, 407, 408, 429, 503})
 REQUEST_ERROR_TYPES = frozenset({"invalid_request_error", "BadRequestError", "validation"})
 MAX_ERROR_MESSAGE_LENGTH = 1000
 
+_UNSUPPORTED_MEDIA_MESSAGES = ("image input is not supported", "audio input is not supported")
+"""llama.cpp reports these faults of a request with status 500."""
 _DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _find_token_like_parts = re.compile(r"[A-Za-z]+|\w|[^\w\s]{1,3}").findall
 _MAX_ESTIMATED_LENGTH = 4096
@@ -118,6 +120,8 @@ def create_reply_error(status: int | None, body: bytes) -> Exception:
         code = str(details.get("code"))
         is_request_error = str(details.get("type") or details.get("error_type")) in REQUEST_ERROR_TYPES
         status = int(code) if code.isdecimal() and len(code) == 3 else 400 if is_request_error else 500
+    if status == 500 and message.startswith(_UNSUPPORTED_MEDIA_MESSAGES):
+        return RequestRejectedError(400, message.partition(" - ")[0])
     if 400 <= status < 500 and status not in UNAVAILABLE_STATUSES:
         return RequestRejectedError(status, error if isinstance(error, dict) else message)
     if status in (401, 403):

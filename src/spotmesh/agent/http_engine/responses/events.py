@@ -114,6 +114,9 @@ class ResponseEvents:
             if item.get("content"):
                 self._part_indexes.add(event["output_index"])
             return Role.CLOSING if event_type == "response.output_item.done" else Role.STRUCTURE
+        if event.keys().isdisjoint(("output_index", "item", "delta")):
+            # It belongs to no item, so it is no part of a call.
+            return Role.STRUCTURE
         return Role.DETAIL if event.get("output_index") in self._text_indexes else Role.OTHER
 
     def list_omitted_events(self, text: Text) -> list[JsonObject]:
