@@ -28,6 +28,10 @@ That needs no fault: a client that stays away for 3 s makes its replica drop the
 **Failed run.** With the transcript counted as output, the simulator's judge found 6 or 14 prompt tokens instead of 2. The simulated engine writes 5 bytes per token but read 4, so it reported a continued answer as 25% longer. It now reports it as the tokens that were generated.
 A real tokenizer or template can differ by a few tokens too, which count as prompt.
 
+**A bug in the first fix (cuts-3).** An independent model tester ran new routers with agents of 0.4.0, which count the client's text as prompt. The bill took the continuation's prompt and the first exchange's output: 249 tokens for a usage of 151.
+Output that the bill adds now leaves the prompt, down to the first exchange's count. Correcting the record at the router would have missed the record of a receipt, which has no transcript.
+`test_text_that_an_earlier_release_counts_as_prompt_is_billed_once` in `tests/router/telemetry/test_usage_files.py` failed before.
+
 **Cost.** Three more fields, about 70 bytes per record. A record took 2.1, 2.3 and 3.4 µs before, and 2.9, 3.1 and 3.6 µs after, in alternating runs on shared cores.
 
 **Tests.** `test_forged_transcript_lowers_no_count_of_the_bill`, `test_repeated_continuations_are_billed_and_charged` and `test_cancellation_records_the_output_that_a_killed_router_had_sent` in `tests/router/dispatch/test_token_accounting.py` failed before.

@@ -30,6 +30,7 @@ from spotmesh.router.streams.usage_recorder import UsageRecorder
 from spotmesh.router.telemetry.request_log import format_key_id
 from spotmesh.router.telemetry.usage_buffer import create_buffer, prepare_buffer_directory
 from spotmesh.router.telemetry.usage_collector import UsageCollector, append_lines
+from spotmesh.router.telemetry.usage_totals import UsageTotals
 from tests.support.usage import read_totals
 
 
@@ -277,6 +278,16 @@ def test_bill_counts_each_response_once_in_any_order(tmp_path):
             "warning: worker w was killed with 3 open requests",
             "warning: worker w dropped 2 records, with 20 prompt tokens and 10 completion tokens",
         ]
+
+
+@pytest.mark.parametrize(("first_prompt_count", "is_prompt_estimate"), [(30, False), (25, True), (40, True)])
+def test_text_that_an_earlier_release_counts_as_prompt_is_billed_once(first_prompt_count, is_prompt_estimate):
+    first = create_record("a", "cancelled", prompt_tokens=first_prompt_count, completion_tokens=100)
+    first.sent_tokens, first.is_prompt_estimate = 100, is_prompt_estimate
+    receipt = create_record("a", prompt_tokens=128, completion_tokens=2, is_prompt_estimate=False)
+    continuation = replace(receipt, outcome="moved", continuation_id="1", sent_tokens=1)
+    (totals := UsageTotals()).add_lines(encode_lines(first, continuation, receipt).splitlines())
+    assert totals.get_usage(totals.records["a"]) == (max(30, first_prompt_count), 100, 0)
 
 
 def test_response_across_midnight_belongs_to_one_period_and_tenants_stay_text(tmp_path):

@@ -28,17 +28,22 @@ def _rank_losses(losses: WorkerLosses) -> tuple[int, bool]:
 class _Exchanges:
     """What the records of one response prove about its usage, whatever a client wrote into a transcript."""
 
-    __slots__ = ("_max_cached_tokens", "_min_completion_tokens", "_min_prompt_tokens", "_sent_counts")
+    __slots__ = ("_first_record", "_max_cached_tokens", "_min_completion_tokens", "_sent_counts")
 
     def __init__(self) -> None:
-        self._min_prompt_tokens = self._min_completion_tokens = 0
+        self._first_record: UsageRecord | None = None
+        """One with output and without a continuation, so that no transcript has affected its prompt."""
+        self._min_completion_tokens = 0
         self._max_cached_tokens = sys.maxsize
         self._sent_counts: dict[str, int] = {}
         """By continuation_id."""
 
     def add_record(self, record: UsageRecord) -> None:
-        if not record.is_prompt_estimate:
-            self._min_prompt_tokens = max(self._min_prompt_tokens, record.prompt_tokens)
+        if record.sent_tokens and not record.continuation_id:
+            records = self._first_record or record, record
+            self._first_record = max(
+                records, key=lambda each: (not each.is_prompt_estimate, each.prompt_tokens)
+            )
         if record.outcome == "completed":
             self._max_cached_tokens = min(self._max_cached_tokens, record.cached_tokens)
         if record.sent_tokens or record.outcome == "completed":
@@ -52,11 +57,16 @@ class _Exchanges:
         if not any(self._sent_counts):
             return usage
         sent_count = sum(self._sent_counts.values()) - max(self._sent_counts.values())
-        return TokenUsage(
-            max(usage.prompt_tokens, self._min_prompt_tokens),
-            max(usage.completion_tokens, self._min_completion_tokens, sent_count),
-            min(usage.cached_tokens, self._max_cached_tokens),
-        )
+        completion_tokens = max(usage.completion_tokens, self._min_completion_tokens, sent_count)
+        prompt_tokens = usage.prompt_tokens
+        if first := self._first_record:
+            # Output that the usage lacks may be in its prompt, as with agents of 0.4.0.
+            min_count = (
+                min(first.prompt_tokens, prompt_tokens) if first.is_prompt_estimate else first.prompt_tokens
+            )
+            prompt_tokens = max(prompt_tokens + usage.completion_tokens - completion_tokens, min_count)
+        cached_tokens = min(usage.cached_tokens, self._max_cached_tokens, prompt_tokens)
+        return TokenUsage(prompt_tokens, completion_tokens, cached_tokens)
 
 
 class UsageTotals:
