@@ -24,4 +24,4 @@ In Python, the asynchronous transport writes the body in parts of 32 KiB, so its
 **Cost.** Behind a load balancer, or with one frozen worker, the probe can succeed while the request is stuck. A JavaScript client then leaves up to 1 s later per 32 KiB of its body.
 In a browser, a reconnect can still wait behind six other answers at the next router. That was a lead, and was not reproduced or fixed.
 
-**Tests.** Four in `tests/client/test_client_conditions.py`, which fail on 0.4.0. The tester's three scripts and their controls pass on real processes: the 8 prompts take 14 s with the wrapper and under 16 s through the proxy, with one generation each. The 2.4 MB case was not rerun.
+**Tests.** Four in `tests/client/test_client_conditions.py`, which fail on 0.4.0. The tester's three scripts and their controls pass on real processes: the 8 prompts take 14 s with the wrapper and under 16 s through the proxy, where one of them was generated twice. The 2.4 MB case was not rerun.
