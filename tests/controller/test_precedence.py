@@ -190,3 +190,10 @@ def test_launches_that_fill_a_reservation_count_while_they_are_unanswered(start_
     world.markets["r0"].calls_per_s, world.markets["r0"].call_burst = 1, 1
     world.run_for(60)
     assert [item.identity.offering.reservation_id for item in world.list_machines()] == ["reservation"] * 4
+
+
+def test_cordon_in_a_full_fleet_takes_no_more_than_one_slot_from_the_canary(run_commands):
+    commands = [("settings", {"revision": "2", "traffic_share": 0.5}), ("settings", {"cordon_region": "r1"})]
+    world = run_commands(1, 2 * [build_region("aws")], commands, min_ready_replicas=12, max_replicas=17)
+    machines = [item for item in world.markets["r0"].machines if item.identity.revision == "2"]
+    assert sum(not item.is_running for item in machines) <= 1

@@ -16,4 +16,7 @@ Independent model testers found these in 0.4.0 on real processes, and keys-5 ear
 
 The same change fixes the lead in which the gate always rejected the one replica that a full fleet with mixed types proposed.
 
+The first version let the plan claim one more slot whenever it had outdated replicas and no free slot. A cordon in a full fleet then evicted one replica of the canary after another.
+Now it claims one only while no replacement is under way.
+
 **Tests.** tests/controller/test_precedence.py has one test for each, and the property test.

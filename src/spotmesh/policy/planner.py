@@ -119,11 +119,14 @@ class Planner(abc.ABC):
             if not snapshot.is_paused:
                 retire_over_budget(draft, self._requirements, MAX_RETIREMENTS_PER_STEP)
             size = self._fit_budget(draft, size)
-        is_waiting = bool(draft.outdated_replicas) or draft.held.units < size.minimum
+        is_waiting = draft.held.units < size.minimum
         is_waiting |= any(may_be_met(draft, item) for item in self._requirements.required)
         claimed_slot_count = draft.held.total + min(len(draft.outdated_replicas), draft.surge)
         if not snapshot.is_paused and not self._slots.retire_over_cap(draft, MAX_RETIREMENTS_PER_STEP):
             self._retire_replicas(draft, snapshot, size, size == full_size)
+        if draft.outdated_replicas:
+            # One slot at a time is enough for a replacement.
+            is_waiting = not (draft.starting_replicas or draft.has_unanswered_launches or draft.retirements)
         target_count = max(math.ceil(size.target / draft.held.mean_units), self._floor_size)
         launches = draft.get_launches()
         self._spare_budget = compute_spare_budget(

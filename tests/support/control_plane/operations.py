@@ -77,7 +77,7 @@ def generate_config(rng):
 
 
 def generate_command(rng, config):
-    """Return `settings`, `apply` or `stockout`, and the fields that change."""
+    """Return `settings`, `apply`, `restart` or `stockout`, and the fields that change."""
     region, floor = rng.choice(list(config.regions)), rng.randint(1, config.max_replicas % 7 + 1)
     types = {
         name: MachineTypeConfig(scale_replica(item.replica, rng.choice([0.5, 3])))
@@ -103,6 +103,7 @@ def generate_command(rng, config):
                 {"policy": PolicyConfig(rng.choice(["risk", "on-demand", "spothedge", "even-spread"]))},
             ),
             ("apply", {"machine_types": types}),
+            ("restart", {}),
             ("apply", {"regions": config.regions | {region: moved_region}}),
             ("apply", {"regions": config.regions | {region: resized_region}}),
             ("stockout", {"region": region, "capacity_types": rng.choice([["spot"], ["spot", "on-demand"]])}),
@@ -134,6 +135,8 @@ class CheckedService:
         with contextlib.suppress(InvalidChangeError, ConfigError):
             if kind == "apply":
                 world.apply_config(**fields)
+            elif kind == "restart":
+                world.restart_controllers()
             elif kind == "stockout":
                 self._start_stockout(world.markets[fields["region"]], fields["capacity_types"])
             else:

@@ -189,6 +189,8 @@ class CanaryFleet:
         held = [item.offering for item in replicas if _is_durable(item)]
         size = canary.get_replica_count(plan.target_replicas)
         count = min(snapshot.launch_limit - sum(launch.count for launch in plan.launches), max_count)
+        # `records` also has the launches of this pass that are not in the plan, such as a rollout's probe.
+        count = min(count, self._config.max_replicas - len(records))
         if count <= 0:
             return len(held)
         offerings = offerings - {item.offering for item in replicas if item.is_reclaim_likely}

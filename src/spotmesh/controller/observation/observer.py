@@ -1,6 +1,7 @@
 """Everything that a controller observes, whether or not it leads."""
 
 import asyncio
+import functools
 import math
 import statistics
 from collections import Counter
@@ -42,11 +43,22 @@ TERMINATION_TIMEOUT_S = 45.0
 """Longer than a static host waits for its agent to exit."""
 CLOSED_SLOT_RETENTION_S = 35.0
 """Longer than a listing lags, and short enough to adopt a machine whose record was deleted by mistake."""
+MAX_CACHED_FIGURES = 256
 _EMPTY_BACKUP = OperatorSettings(), AppliedSettings()
 
 
-def _select_figure(reported: float | None, configured: float) -> float:
-    return reported if reported is not None and 0 < reported < math.inf else configured
+def _create_figure_merger(config: ServiceConfig) -> Callable[..., tuple[ReplicaConfig, float]]:
+    """The function is cached, because every pass and every status calls it for each replica."""
+
+    @functools.lru_cache(MAX_CACHED_FIGURES)
+    def merge_figures(machine_type: str, *values: float | None) -> tuple[ReplicaConfig, float]:
+        """An agent of 0.4.0 reports only rated_streams."""
+        reported = zip(("rated_streams", "tokens_per_s", "prefill_tokens_per_s"), values, strict=True)
+        changes = {name: value for name, value in reported if value and 0 < value < math.inf}
+        figures = replace(config.get_replica_config(machine_type), **changes)
+        return figures, config.convert_to_units(figures)
+
+    return merge_figures
 
 
 class Observer:
@@ -60,6 +72,7 @@ class Observer:
         cluster_token: bytes = b"",
     ) -> None:
         self.config = config
+        self._merge_figures = _create_figure_merger(config)
         self.get_time = get_time
         self.get_wall_time = get_time
         """The system clock, which may step."""
@@ -103,6 +116,7 @@ class Observer:
     ) -> None:
         """Call while run() runs and no term does. providers is None if the markets stay the same."""
         self.config = config
+        self._merge_figures = _create_figure_merger(config)
         self.estimator.set_config(config)
         if providers is not None:
             # No await may separate config from its markets, because the status reads both.
@@ -192,18 +206,15 @@ class Observer:
         is_old = record.revision != self.revision and not self.is_canary(record)
         return is_old or record.offering.region in self.mirror.settings.cordoned_regions
 
-    def get_rated_figures(self, report: AgentReport) -> ReplicaConfig:
-        """An agent keeps the figures with which it started. One of 0.4.0 reports only rated_streams."""
-        configured = self.config.get_replica_config(report.identity.offering.machine_type)
-        return replace(
-            configured,
-            rated_streams=_select_figure(report.rated_streams, configured.rated_streams),
-            tokens_per_s=_select_figure(report.tokens_per_s, configured.tokens_per_s),
-            prefill_tokens_per_s=_select_figure(report.prefill_tokens_per_s, configured.prefill_tokens_per_s),
+    def get_rated_figures(self, report: AgentReport) -> tuple[ReplicaConfig, float]:
+        """Also return their capacity in units. An agent keeps the figures with which it started."""
+        machine_type = report.identity.offering.machine_type
+        return self._merge_figures(
+            machine_type, report.rated_streams, report.tokens_per_s, report.prefill_tokens_per_s
         )
 
     def get_capacity_units(self, report: AgentReport) -> float:
-        return self.config.convert_to_units(self.get_rated_figures(report))
+        return self.get_rated_figures(report)[1]
 
     def is_canary(self, record: SlotRecord) -> bool:
         canary = self.mirror.settings.canary
@@ -264,7 +275,7 @@ class Observer:
         window_start, config, loads, rated_counts = self.get_time() - WINDOW_S, self.config, [], []
         for agent in self.registry.agents.values():
             if agent.report.state == "ready" and not agent.is_hung and agent.reported_at >= window_start:
-                replica = self.get_rated_figures(agent.report)
+                replica, _ = self.get_rated_figures(agent.report)
                 speed = agent.capacity * replica.tokens_per_s / config.replica.tokens_per_s
                 loads.append((agent.report.stream_count, speed))
                 rated_counts.append(replica.rated_streams)
