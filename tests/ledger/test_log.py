@@ -215,15 +215,6 @@ def test_server_that_starts_after_an_unrecorded_trim_waits_for_it_and_keeps_uuid
     assert shard.commit(cold_log, b"new", 4) is Verdict.GRANTED
 
 
-@pytest.mark.xfail(reason="known-25: no worker stayed up", raises=AssertionError, strict=True)
-def test_restart_on_a_full_store_does_not_delay_expiry(shard):
-    log = shard.start_log()
-    shard.advance(log, 20)
-    retry_while_full(shard, log, 60)
-    retry_while_full(shard, shard.start_log(), 60)
-    assert get_batch_key(1) not in shard.store.values
-
-
 def test_idle_time_counts_only_for_the_current_head(shard):
     log = shard.start_log()
     shard.advance(log, 10)

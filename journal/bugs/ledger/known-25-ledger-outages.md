@@ -22,3 +22,6 @@ append. Each worker now reports for how long it has seen a stalled server at the
 server adds that. `test_server_that_starts_on_a_full_store_continues_from_the_workers_time` in
 `tests/ledger/test_service.py` fails without it. If all routers restart too, only wall clocks remain, and a wrong one would
 forget IDs early; `test_restart_on_a_full_store_does_not_delay_expiry` is expected to fail.
+
+**After 0.4.0.** A server whose store is full now writes that time to the control store each second, and a starting server adds it like a worker's.
+The test has moved to `tests/ledger/test_site_failures.py`, because it needs a control store, and passes. It fails without the record. Time in which no server runs still does not count.

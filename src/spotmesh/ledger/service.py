@@ -196,9 +196,10 @@ class LedgerService:
         self._needs_witness = self._needs_witness and not (
             self._witness.is_read or log.is_watermark_provisional or self._cold_start.is_conclusive
         )
-        for session in self.sessions:
-            if session.stall:
-                log.add_idle_time(*session.stall)
+        for stall in filter(None, (self._witness.stall, *(session.stall for session in self.sessions))):
+            log.add_idle_time(*stall)
+        if self.health.is_full:
+            self._witness.record_stall()
         is_append = not unverified and log.is_current and self._has_pending_write()
         try:
             if self._ownership.state is OwnershipState.INVALID and not log.halt_reason:

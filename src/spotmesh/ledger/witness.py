@@ -10,6 +10,7 @@ import contextlib
 import logging
 import os
 from collections.abc import AsyncIterator, Mapping
+from typing import NamedTuple
 
 import msgspec
 
@@ -26,6 +27,8 @@ INTERVAL_S = 1.0
 FLUSH_TIMEOUT_S = 2.0
 READ_TIMEOUT_S = 2.0
 RECORD_KEY_PREFIX = "ledger-checkpoint/"
+STALL_KEY_PREFIX = "ledger-stall/"
+"""Followed by a shard's index. A full store cannot record the time that has passed since its last batch."""
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +55,13 @@ class WitnessRecord(msgspec.Struct, array_like=True, frozen=True):
 
     def get_checkpoint(self) -> Checkpoint:
         return Checkpoint(self.epoch, self.position, self.nonce)
+
+
+class Stall(NamedTuple):
+    """The arguments of LogView.add_idle_time()."""
+
+    checkpoint: Checkpoint
+    idle_ms: int
 
 
 WitnessRecords = Mapping[tuple[int, int], WitnessRecord]
@@ -118,6 +128,10 @@ class Witness:
         """The shard's stored checkpoints, once they have been read."""
         self.is_pending = True
         """The first read has neither returned nor failed."""
+        self.stall: Stall | None = None
+        """The stored one, once it has been read."""
+        self._unwritten_stall: Stall | None = None
+        self._stall_key = f"{STALL_KEY_PREFIX}{log.head.shard_index}"
         self._store = store
         self._log = log
         self._layout = (log.head.shard_index, log.head.shard_count)
@@ -136,7 +150,12 @@ class Witness:
         """Read the checkpoints once, then record each commit of IDs, epoch and seal, until cancelled."""
         while True:
             await (self._try_read() if self._stored is None else self._try_write())
+            await self._try_write_stall()
             await asyncio.sleep(INTERVAL_S)
+
+    def record_stall(self) -> None:
+        """Call while the shard's store is full. run() stores how long the log has been idle."""
+        self._unwritten_stall = Stall(self._log.head.get_checkpoint(), int(self._log.get_idle_s() * 1000))
 
     async def read_latest_records(self) -> dict[int, WitnessRecord]:
         """Return the record of each shard, or none if the control store is unavailable."""
@@ -153,10 +172,13 @@ class Witness:
     async def _try_read(self) -> None:
         try:
             records = await read_records(self._store)
+            stall = await read_value(self._store, self._stall_key)
         except StoreUnavailableError as error:
             if self.is_pending:
                 logger.warning("cannot yet compare the log with the control store: %s", error)
         else:
+            with contextlib.suppress(msgspec.DecodeError):  # It only shortens a wait.
+                self.stall = msgspec.json.decode(stall or b"", type=Stall)
             self._stored = records.get(self._layout, WitnessRecord())
             self.checkpoints = [
                 record.get_checkpoint()
@@ -178,6 +200,12 @@ class Witness:
             with contextlib.suppress(StoreUnavailableError):
                 if log.contains(stored.get_checkpoint()) and await self._advance_record(record):
                     self._stored = record
+
+    async def _try_write_stall(self) -> None:
+        if self._unwritten_stall and self.is_read:
+            stall, self._unwritten_stall = self._unwritten_stall, None
+            with contextlib.suppress(StoreUnavailableError):
+                await self._store.commit([], [Put(self._stall_key, msgspec.json.encode(stall))])
 
     async def _advance_record(self, record: WitnessRecord) -> bool:
         """Return False on a conflict. A server that was paused may not know that it has a successor."""
