@@ -9,7 +9,10 @@ import openai
 import pytest
 
 from spotmesh.agent.overflow.service import serve_overflow_agent
+from spotmesh.protocol.control import NO_REPLICA_REASON
 from spotmesh.router.directory import DirectoryUpdate
+from spotmesh.router.telemetry.counters import Counters
+from spotmesh.router.telemetry.summary import RouterSummary
 from tests.support.cluster import start_cluster
 from tests.support.data_plane import MODEL, get_expected_text, read_text, start_data_plane, wait_until
 from tests.support.etcd import reserve_address
@@ -159,3 +162,24 @@ async def test_second_service_that_refuses_lowers_the_limit_to_what_it_accepts(t
             for stream in streams:
                 assert get_expected_text("hello", 100).startswith(await read_text(stream, 20))
                 await stream.close()
+
+
+async def test_router_without_replicas_is_ready_only_if_the_whole_fleet_has_none(tmp_path, server):
+    async def check_readiness(is_ready):
+        await wait_until(
+            lambda: plane.supervisor.report.unready_reason == plane.worker._api.get_unready_reason()
+        )
+        summary = RouterSummary(plane.config, "router", [plane.supervisor.report])
+        assert (summary.get_unready_reason() is None, summary.get_outage_reason() is None) == (is_ready,) * 2
+        reply = await plane.exchange(b"GET /readyz HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")
+        assert reply.startswith(b"HTTP/1.1 200") == is_ready
+        assert summary.build_demand_report(Counters(), 1, "id", True).unready_reason == NO_REPLICA_REASON
+
+    async with start_full_fleet(tmp_path, server.url) as (plane, _, _):
+        plane.replicas[0].kill()
+        await wait_until(lambda: not plane.worker.dispatcher.balancer.links)
+        await check_readiness(False)
+        plane.supervisor.send(DirectoryUpdate([], ["slot-0"]))
+        await wait_until(lambda: plane.worker._api.get_unready_reason() != NO_REPLICA_REASON)
+        await check_readiness(True)
+        assert await read_text(await plane.open_stream(max_tokens=200)) == ANSWER

@@ -14,6 +14,6 @@ On `/v1/responses`, an unknown event had the same effect. One that belongs to no
 
 **Rejected.** Sealing the stream at an unknown field would have made every answer of such an endpoint unresumable.
 
-**Cost.** One set comparison for each event. An event with such a field is not merged with its neighbors.
+**Cost.** One set comparison for each event, which three alternating runs did not show: 7.2 to 11.7 µs per token, and 7.4 to 10.0 µs before. An event with such a field is not merged with its neighbors.
 
 **Test.** `tests/agent/overflow/test_engine.py`: `test_unknown_field_of_a_delta_is_streamed_with_its_text` and `test_answer_with_unknown_fields_in_its_deltas_is_continued` failed before.

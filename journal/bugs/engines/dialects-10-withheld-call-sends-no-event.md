@@ -19,3 +19,4 @@ events, so the next replica omits the opening and keeps the sequence numbers.
 An engine whose parser holds the whole call sends no tokens, so its streams still have only comments.
 
 **Test.** `tests/agent/http_engine/test_responses.py`, `test_withheld_call_has_events_that_survive_a_cut`. It failed before.
+Codex with an idle timeout of 15 s failed a call of 30 s on 0.4.0, and completes it now.

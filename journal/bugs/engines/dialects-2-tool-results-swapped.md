@@ -13,6 +13,7 @@ Chats and `/v1/responses` have the same fault on every engine, so their results 
 
 **Rejected.** Writing the ID into each result's text: the calls show no ID either.
 
-**Cost.** A client that answers only some of a turn's calls now gets a 400.
+**Cost.** A client that answers only some of a turn's calls now gets a 400. With 100 results, reading a chat's fields took 0.42 to 0.64 ms instead of 0.16 to 0.20 ms,
+and the translation 1.2 to 1.9 ms instead of 0.9 to 1.0 ms (three alternating runs on shared cores).
 
 **Test.** `tests/agent/http_engine/test_messages.py`, `test_results_and_their_images_have_the_order_of_the_calls`. It failed before.

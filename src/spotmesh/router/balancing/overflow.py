@@ -13,6 +13,13 @@ class OverflowLinks:
         """Those that take new streams."""
         self.affordable_share = 1.0
         """Of each agent's limit, within max_hourly_cost."""
+        self.is_fleet_empty = False
+        """The directory lists no ready replica."""
+
+    @property
+    def replaces_fleet(self) -> bool:
+        """A router that is only cut off from the fleet must leave its clients to the other routers."""
+        return self.is_fleet_empty and self.affordable_share * self.stream_limit >= 1
 
     @property
     def stream_limit(self) -> int:

@@ -26,7 +26,7 @@ from spotmesh.router.http.request_reader import HttpRequest
 from spotmesh.router.http.responses import CORS_HEADERS, format_options_headers
 from spotmesh.router.streams.cursor import CursorCodec
 from spotmesh.router.telemetry.messages import ApiKeys
-from spotmesh.router.telemetry.summary import DRAINING_REASON
+from spotmesh.router.telemetry.summary import DRAINING_REASON, ONLY_OVERFLOW_REASON
 
 _UNREADABLE_KEYS_REASON = "this router cannot read its API keys file"
 
@@ -102,7 +102,9 @@ class Api:
                 if self._is_keys_file_unreadable
                 else "the API keys file grants no key"
             )
-        return None if self._dispatcher.balancer.links else NO_REPLICA_REASON
+        if self._dispatcher.balancer.links:
+            return None
+        return ONLY_OVERFLOW_REASON if self._dispatcher.overflow.replaces_fleet else NO_REPLICA_REASON
 
     def add_connection(self, connection: HttpConnection) -> None:
         self.connections.add(connection)
@@ -217,7 +219,8 @@ class Api:
 
     def _get_resource(self, request: HttpRequest) -> bytes:
         if (path := request.path) in routes.PROBE_PATHS:
-            reason = self.get_unready_reason()
+            if (reason := self.get_unready_reason()) == ONLY_OVERFLOW_REASON:
+                reason = None
             # A failover does not count: a balancer would prefer routers that vanished with the old server.
             lacks_ledger = (
                 self._dispatcher.is_isolated_from_ledger or not self._dispatcher.ledger.is_available

@@ -177,6 +177,9 @@ class LinkSubset:
                 candidate.entry, candidate.is_listed = entry, True
             else:
                 self._add_candidate(entry)
+        self._dispatcher.overflow.is_fleet_empty = not any(
+            each.is_listed for each in self._candidates.values()
+        )
         if update.overflow_share is not None:
             self._dispatcher.overflow.affordable_share = update.overflow_share
         if update.split is not None:

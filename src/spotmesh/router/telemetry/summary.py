@@ -25,6 +25,17 @@ from spotmesh.router.telemetry.messages import Dependency, WorkerReport
 
 STARTING_REASON = "workers are starting"
 DRAINING_REASON = "the router is draining"
+ONLY_OVERFLOW_REASON = "only the overflow endpoint serves"
+"""Load balancers take such a router for ready. Controllers take it for one without replicas."""
+
+
+def _get_refusal_reason(report: WorkerReport) -> str | None:
+    """Return None if the worker serves requests."""
+    return (
+        None
+        if report.unready_reason == ONLY_OVERFLOW_REASON and report.is_listening
+        else report.unready_reason
+    )
 
 
 class RouterSummary:
@@ -47,11 +58,11 @@ class RouterSummary:
         """Return None if every worker can serve."""
         if len(self._reports) < self._config.routers[self._name].worker_count:
             return STARTING_REASON
-        return next((report.unready_reason for report in self._reports if report.unready_reason), None)
+        return next(filter(None, map(_get_refusal_reason, self._reports)), None)
 
     def get_outage_reason(self) -> str | None:
         """Return None if any worker can serve."""
-        reasons = [report.unready_reason for report in self._reports] or [STARTING_REASON]
+        reasons = list(map(_get_refusal_reason, self._reports)) or [STARTING_REASON]
         return reasons[0] if all(reasons) else None
 
     def list_served_dependencies(self) -> set[Dependency]:
@@ -134,7 +145,8 @@ class RouterSummary:
             failure_counts={
                 code: count for code, count in counters.failures.items() if code not in CLIENT_CAUSES
             },
-            unready_reason=self.get_outage_reason(),
+            unready_reason=self.get_outage_reason()
+            or (None if self.list_served_dependencies() else NO_REPLICA_REASON),
             ledger_error=self.ledger_error,
             ready_replica_count=self.ready_replica_count,
             anonymous_attempt_count=len(events) - anonymous_refusal_count,
