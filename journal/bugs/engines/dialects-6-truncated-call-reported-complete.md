@@ -22,6 +22,7 @@ cause now ends with the error that its whole reply already had.
 
 - llama.cpp's `verbose` would add `stopping_word` to a reply, but build 9222 ignores that field in a request.
 - Without the last token, a whole call whose end-of-turn token was the last permitted one became `length`. The existing property test caught that. Streams with tools now ask for token IDs.
+- The stream's error was first a rejection of the request. For a request without `max_tokens`, the agent took that for a rejection of its default limit, and streamed the text again. It now has its own type.
 
 **Rejected.** Removing the cut call. OpenAI and Anthropic return it too, and a client needs it to see where the limit fell.
 

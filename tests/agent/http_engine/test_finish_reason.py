@@ -138,3 +138,11 @@ async def test_message_with_arguments_that_are_not_an_object_is_an_error(stream,
         )
     status, reply = generation.outcome.result()
     assert status == 502 and "not a JSON object" in reply["error"]["message"]
+
+
+async def test_message_with_invalid_arguments_is_not_generated_again_without_the_default_limit():
+    server = CallReportingServer(is_vllm=False, script="So it is<call>run [1]</call>")
+    async with server.serve() as url, attach_engine(url, max_tokens=50) as engine:
+        server.requests.clear()
+        generation = await run_attempts(engine, "messages", build_body("messages", tools=TOOLS))
+    assert (generation.outcome.result()[0], len(server.requests)) == (502, 1)

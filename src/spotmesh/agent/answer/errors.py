@@ -39,6 +39,10 @@ class ContinuationRejectedError(NotResumableError):
     """The engine rejected the request that the agent wrote."""
 
 
+class InvalidCallError(NotResumableError):
+    """The answer has ended with a call that the client's API cannot express."""
+
+
 class RequestRejectedError(Exception):
     """The request is at fault. body is JSON in OpenAI's error shape."""
 
@@ -67,6 +71,10 @@ def end_with_error(generation: Generation, error: Exception) -> None:
         if generation.request.endpoint == "messages":
             body = ApiError(error.status, "engine_rejected", error.engine_message).encode("messages")
         generation.respond(error.status, body)
+    elif isinstance(error, InvalidCallError):
+        generation.respond(
+            502, ApiError(502, "engine_rejected", str(error)).encode(generation.request.endpoint)
+        )
     elif isinstance(error, NotResumableError):
         generation.cut("not_resumable")
     elif isinstance(error, EngineError):

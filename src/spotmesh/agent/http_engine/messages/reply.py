@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import msgspec
 
 from spotmesh.agent.answer.deltas import CONTENT, REASONING_LABELS, JsonObject, is_json
-from spotmesh.agent.answer.errors import RequestRejectedError
+from spotmesh.agent.answer.errors import InvalidCallError
 from spotmesh.agent.answer.transcript import Prefix
 from spotmesh.agent.http_engine.endings import CallArguments
 from spotmesh.agent.http_engine.finish_reason import FILTER_REASONS, LIMIT_REASONS, get_matched_stop
@@ -137,9 +137,7 @@ class ReplyTranslator:
         elif None not in map(_decode_arguments, arguments):
             reason = "tool_use" if arguments else "end_turn"
         else:
-            raise RequestRejectedError(
-                502, "The model wrote a tool call whose arguments are not a JSON object."
-            )
+            raise InvalidCallError("The model wrote a tool call whose arguments are not a JSON object.")
         return {"stop_reason": reason, "stop_sequence": None}
 
     def _format_message(self, content: list[JsonObject], **fields: object) -> JsonObject:
