@@ -72,6 +72,11 @@ class Service:
             async for data in reply.aiter_raw():
                 client.events += data
 
+    async def send_cancellation(self, client, router):
+        headers = client.headers | {"Spotmesh-Resume": client.response.format_cancel_header()}
+        async with httpx2.AsyncClient(headers=headers) as http:
+            await http.post(router.url + client.path, content=client.body)
+
     async def close_exchange(self, exchange):
         exchange.cancel()
         await asyncio.wait([exchange])
@@ -288,6 +293,38 @@ async def test_repeated_continuations_are_billed_and_charged(start_service):
         )
 
 
+@pytest.mark.parametrize("ending", ["completed", "cancelled", "cancelled before any output"])
+async def test_text_that_a_transcript_does_not_count_is_charged(start_service, ending):
+    async with start_service() as service:
+        client, router = service.create_client("response"), service.routers[0]
+        exchange = client.start_exchange(router)
+        await service.read_until(client, 1)
+        await service.close_exchange(exchange)
+        service.lose_answers()
+        client.response._transcript[:] = b'["%b t0",5,0,["text","msg_1"]]\t' % (b" abc" * 5000)
+        exchange = client.start_exchange(router)
+        await wait_until(lambda: router.dispatcher.counters.totals["resumes"])
+        if ending == "completed":
+            await service.server.release_tokens(ANSWER_LENGTH + 1)
+            await exchange
+        elif ending == "cancelled":
+            await service.read_until(client, 5)
+        await service.close_exchange(exchange)
+        assert 4900 < service.count_charged_tokens() < 5200
+
+
+async def test_exchange_that_its_client_supersedes_is_recorded_as_cancelled(start_service):
+    async with start_service() as service:
+        client = service.create_client("chat")
+        exchange = client.start_exchange(service.routers[0])
+        await service.read_until(client, 5)
+        await service.send_cancellation(client, service.routers[1])
+        await exchange
+        service.read_bill()
+        lines = read_lines(service.pair.plane.config.usage_records)
+    assert {json.loads(line)["outcome"] for line in lines} == {"cancelled"}
+
+
 async def test_chain_of_continuations_ends_at_the_keys_limit(start_service, tmp_path):
     async with start_service() as service:
         client, router = service.create_client("chat"), service.routers[0]
@@ -334,15 +371,16 @@ async def test_answer_whose_end_is_lost_is_not_billed_as_completed(start_service
     assert record.outcome != "completed"
 
 
-async def test_cancellation_records_the_output_that_a_killed_router_had_sent(start_service):
+@pytest.mark.parametrize("user", ["ada", "a" * 300], ids=len)
+async def test_cancellation_records_the_output_that_a_killed_router_had_sent(start_service, user):
     async with start_service() as service:
-        client = service.create_client("chat")
+        client = ManualClient(MESSAGES | {"stream": True, "user": user}, path="/v1/chat/completions")
         exchange = client.start_exchange(service.routers[0])
         await service.read_until(client, 30)
         next(iter(service.pair.first.dispatcher.streams))._usage_recorder = None
         service.routers.pop(0).kill()
         await exchange
-        header = client.response.format_cancel_header()
-        async with httpx2.AsyncClient(headers=client.headers | {"Spotmesh-Resume": header}) as http:
-            await http.post(service.routers[0].url + client.path, content=client.body)
+        await service.send_cancellation(client, service.routers[0])
         assert await wait_until(lambda: any(bill := service.read_bill()) and bill) == (PROMPT_COUNT, 30)
+    (record,) = read_totals(service.pair.plane.config.usage_records).records.values()
+    assert record.tenant == user[:256]

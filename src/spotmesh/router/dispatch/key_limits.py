@@ -5,15 +5,31 @@ import time
 from functools import partial
 
 from spotmesh.protocol.openai import BYTES_PER_TOKEN, ApiError, ApiKey, CompletionRequest
+from spotmesh.protocol.usage import count_transcript_usage
 from spotmesh.router.auth.rate_limiter import RateLimiter
 from spotmesh.router.http.request_reader import HttpRequest
 from spotmesh.router.streams.accounting import AccountedStream
 from spotmesh.router.streams.resumable import ResumableStream
 from spotmesh.router.streams.usage_recorder import count_stream_usage
 
+MAX_TRANSCRIPT_BYTES_PER_TOKEN = 96
+"""An entry for each token, with its text, label and ID, stays below this on average."""
+
 
 def _get_max_output_count(completion: CompletionRequest) -> float:
     return (completion.max_tokens or math.inf) * completion.choice_count
+
+
+def _count_added_prompt_tokens(stream: AccountedStream, prompt_count: int | None) -> int:
+    """Return the text that a client has put into its transcript without counting it as output.
+
+    prompt_count is the engine's. The request's own prompt has at most one token per byte.
+    """
+    request, client_size = stream.request, stream.client_transcript_size or 0
+    if prompt_count is not None:
+        return max(0, min(client_size, prompt_count - BYTES_PER_TOKEN * request.prompt_token_count))
+    _, client_count = count_transcript_usage(request.endpoint, stream.transcript[:client_size], client_size)
+    return max(0, client_size - MAX_TRANSCRIPT_BYTES_PER_TOKEN * client_count) // BYTES_PER_TOKEN
 
 
 class KeyLimits:
@@ -81,10 +97,12 @@ class KeyLimits:
 
     def _settle_reconnect(self, key: ApiKey, stream: AccountedStream) -> None:
         """A cursor can be presented many times, so it gives no refund."""
-        (prompt_count, output_count, _), client_count, _ = count_stream_usage(stream)
+        (prompt_count, output_count, _), client_count, is_prompt_estimate = count_stream_usage(stream)
         difference = prompt_count + output_count - stream.charged_token_count
         if stream.client_transcript_size is not None:
-            # This is a continuation. Earlier exchanges have charged the prompt and the client's text.
-            difference = min(difference, output_count - client_count)
+            # This is a continuation. Earlier exchanges have charged the prompt and the client's output.
+            difference = max(0.0, min(difference, output_count - client_count))
+            if stream.resume_count:
+                difference += _count_added_prompt_tokens(stream, None if is_prompt_estimate else prompt_count)
         if difference > 0:
             self._limiter.settle_tokens(key, difference, 0, time.monotonic())

@@ -1,5 +1,6 @@
 """The requests that have the Spotmesh-Resume header (docs/reference/resume-protocol.md)."""
 
+import contextlib
 import re
 import time
 from collections.abc import Callable
@@ -145,8 +146,12 @@ class ResumeApi:
         )
         cursor = reconnect.cursor
         if reconnect.is_cancel:
-            recorder = dispatcher.usage_recorder
-            on_reply = recorder.prepare_cancellation(request, reconnect) if recorder else None
+            on_reply = None
+            if recorder := dispatcher.usage_recorder:
+                # A body that the configuration no longer permits must not prevent the cancellation.
+                with contextlib.suppress(ApiError):
+                    completion = self._parse_body(request, cursor.fields)
+                    on_reply = recorder.prepare_cancellation(request, completion, cursor)
             reconnector.abandon_answer(reconnect, on_reply)
             connection.respond(200, b"{}")
             return None

@@ -21,6 +21,10 @@ _USAGE_OUTCOMES: dict[str, UsageOutcome] = {
     "cancelled": "cancelled",
     "failed": "failed",
 }
+_USAGE_OUTCOMES_BY_ERROR_CODE: dict[str, UsageOutcome] = {
+    RATE_LIMIT_CODE: "limited",
+    errors.create_superseded_error().code: "cancelled",
+}
 
 
 class AccountedStream(Assignment):
@@ -146,8 +150,8 @@ class AccountedStream(Assignment):
         if self._usage_recorder is not None:
             error = self._error
             usage_outcome = "refused" if error in _REFUSALS else _USAGE_OUTCOMES.get(outcome, "moved")
-            if error and error.code == RATE_LIMIT_CODE:
-                usage_outcome = "limited"
+            if error is not None:
+                usage_outcome = _USAGE_OUTCOMES_BY_ERROR_CODE.get(error.code, usage_outcome)
             self._usage_recorder.record_stream(self, usage_outcome, error.code if error else None)
         if self.on_end is not None:
             self.on_end(self)

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from spotmesh.protocol.frames import Abandoned
-from spotmesh.protocol.openai import BYTES_PER_TOKEN, ApiError, CompletionRequest
+from spotmesh.protocol.openai import ApiError, CompletionRequest
 from spotmesh.protocol.usage import (
     DroppedTotals,
     TokenUsage,
@@ -19,7 +19,7 @@ from spotmesh.protocol.usage import (
 )
 from spotmesh.router.http import routes
 from spotmesh.router.http.request_reader import HttpRequest
-from spotmesh.router.streams.cursor import Reconnect
+from spotmesh.router.streams.cursor import Cursor
 from spotmesh.router.telemetry import usage_buffer as ring
 from spotmesh.router.telemetry.request_log import format_key_id
 
@@ -113,15 +113,15 @@ class UsageRecorder:
         self._append_record(record, self._buffer.capacity, may_repeat=may_repeat)
         self._counters[ring.ENDED_COUNT] += 1
 
-    def prepare_cancellation(self, request: HttpRequest, reconnect: Reconnect) -> Callable[[Abandoned], None]:
+    def prepare_cancellation(
+        self, request: HttpRequest, completion: CompletionRequest, cursor: Cursor
+    ) -> Callable[[Abandoned], None]:
         """Return a function that records the output which a replica had sent to a worker that is lost."""
-        cursor, fields = reconnect.cursor, reconnect.cursor.fields
         record = self._create_record(cursor.completion_id, request, "cancelled", None)
         record.is_estimate, record.continuation_id = True, cursor.continuation_id
         record.region, record.revision = cursor.replica.region, cursor.revision
-        record.tenant = fields.user if fields else ""
-        record.is_flex = request.api_key.is_flex or bool(fields and fields.is_flex)
-        estimated_count = fields.prompt_token_count if fields else len(reconnect.body) // BYTES_PER_TOKEN
+        record.tenant, record.is_flex = completion.user[:MAX_TENANT_LENGTH], completion.is_flex
+        estimated_count = completion.prompt_token_count
 
         def record_output(reply: Abandoned) -> None:
             if reply.usage is not None:
