@@ -25,6 +25,8 @@ class EngineFailure(NamedTuple):
     had_token: bool
     has_progress: bool
     withheld_token_count: int
+    is_distinctive: bool = False
+    """Its point sets the request apart from those beside it. Any other point may recur once by chance."""
 
     @property
     def could_repeat(self) -> bool:
@@ -54,6 +56,8 @@ class FailureHistory:
     """The replicas that hold another suspect. A crash there would not show which one caused it."""
     is_ambiguous: bool = False
     """The current attempt fails together with that of another suspect."""
+    target_stream_count: int = 0
+    """The streams, of all workers, that the replica of the last resume already had."""
     queued_s: float = 0.0
     """The wait for a replica since the last one that accepted the stream."""
     engine_failure_count: int = 0
@@ -102,7 +106,8 @@ class FailureHistory:
     def add_engine_failure(self, failure: EngineFailure) -> bool:
         """Return whether the request is to blame: engines failed alike on it, without advancing its answer.
 
-        If several requests fit that description, each gets one more attempt.
+        That takes one more attempt if several requests fit the description, or unless both failures were
+        distinctive.
         """
         self.add_failure()
         self.engine_failure_count += 1
@@ -110,7 +115,8 @@ class FailureHistory:
         self._engine_failure, self.is_ambiguous = failure, False
         is_repeat = previous is not None and failure.is_repeat_of(previous)
         self._repeat_count = self._repeat_count + 1 if is_repeat else 0
-        return self._repeat_count > is_ambiguous
+        is_conclusive = failure.is_distinctive and previous is not None and previous.is_distinctive
+        return self._repeat_count >= (1 if is_conclusive and not is_ambiguous else 2)
 
     def is_cause_of_outage(self, outage_index: int) -> bool:
         """Call when a replica dies or hangs before the request's first token.
