@@ -42,7 +42,7 @@ parser lets it through.
 | Option | Verdict |
 | --- | --- |
 | Always replay (the prototype) | Right, but a sampled stream on vLLM then almost always ends with an error. |
-| Detokenize the first tokens before delivering them | It needs token IDs, and a request in the middle of the relay. Not built. |
+| Detokenize the first tokens before delivering them | It needs token IDs, and a request in the middle of the relay. [Built later](../bugs/engines/carried-7-stripping-parser-loses-sampled-streams.md), for vLLM's chats. |
 | **Accept a continuation whose first token proves itself** | Chosen. A newline that arrives was not stripped. A space and a word in a single token had none, since no token holds a newline and a word. Anything else is replayed. |
 
 A continuation that begins with a call is refused at the call's first
@@ -78,3 +78,4 @@ on such a server pass through whole.
 
 A parser that triggers on another first character passes the probe. The older checks stay for it: a continuation with tokens but no output, or with a call of an
 undeclared tool, is refused.
+Where the server reports token IDs, [they are checked too](../bugs/engines/carried-8-unprobed-first-character.md).

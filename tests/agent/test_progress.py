@@ -331,3 +331,63 @@ def test_comments_alone_reveal_a_hang_although_no_probe_runs():
         engine.meter.record_activity("short", engine.now)
         engine.run(1)
     assert engine.meter.speed == 0
+
+
+def cancel_long_prompt(engine):
+    """The engine is predicted to need 30 s for it."""
+    engine.add_prompt("long", 30_000)
+    engine.run(1)
+    engine.prefill.remove_prompt("long", engine.now)
+    engine.meter.record_end("long", engine.now)
+
+
+@pytest.mark.parametrize("stream_count", [0, 2])
+@pytest.mark.parametrize("last_step_s", [0.125, 1])
+def test_cancelled_prompt_explains_silence_until_its_deadline(stream_count, last_step_s):
+    engine = Engine(stream_count)
+    cancel_long_prompt(engine)
+    engine.run(last_step_s, 32)
+    engine.add_prompt("probe", 3)
+    assert engine.run(60) == pytest.approx(1)
+    assert engine.run(35) == 0
+
+
+def test_cancelled_prompt_explains_no_silence_once_the_engine_has_generated_again():
+    engine = Engine(2)
+    cancel_long_prompt(engine)
+    engine.run(5)
+    engine.run(1, 32)
+    assert engine.run(1) == 0
+
+
+def test_cancelled_prompt_explains_only_the_time_of_a_batch_if_that_is_known():
+    engine = Engine(2)
+    engine.meter.has_work_reports = True
+    engine.add_prompt("long", 100_000)
+    read_prompt(engine, [512, 512, 512], 5)
+    engine.meter.record_end("long", engine.now)
+    assert engine.run(10) == 1
+    assert engine.run(4) == 0
+
+
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_prompt_that_the_engine_has_answered_or_never_got_explains_no_silence(is_answered):
+    engine = Engine(2)
+    engine.add_prompt("long", 30_000)
+    if is_answered:
+        engine.run(1)
+        engine.meter.record_reply("long")
+    engine.meter.record_end("long", engine.now)
+    assert engine.run(1) == 0
+
+
+def test_whole_replies_are_overdue_once_a_tenth_of_the_rated_speed_would_have_finished_one():
+    engine = Engine()
+    for key, token_limit in [("first", 32), ("second", 64), ("third", 64)]:
+        engine.add_prompt(key, 1)
+        engine.meter.expect_silence(key, token_limit)
+    engine.run(19)
+    engine.meter.record_reply("third")
+    engine.meter.record_end("third", engine.now)
+    assert not engine.meter.are_replies_overdue(engine.now + 19)
+    assert engine.meter.are_replies_overdue(engine.now + 21)

@@ -102,10 +102,10 @@ class RecordedGeneration:
     def allow_silence(self):
         pass
 
-    def expect_silence(self):
+    def expect_silence(self, token_limit=None):
         self.is_silent = True
 
-    def seal(self, *, may_resume=False):
+    def seal(self, *, may_resume=False, needs_replay=False):
         self.is_sealed |= not may_resume
         self.is_pinned |= may_resume
 

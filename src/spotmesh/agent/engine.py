@@ -1,5 +1,6 @@
 """The interface between an agent and the model server behind it."""
 
+import math
 from typing import NamedTuple, Protocol, runtime_checkable
 
 from spotmesh.protocol.frames import CutCause, Start
@@ -42,11 +43,14 @@ class Generation(Protocol):
     def allow_silence(self) -> None:
         """The engine may keep part of the answer to itself for any time, as some do with a tool call."""
 
-    def expect_silence(self) -> None:
-        """The engine will send nothing before its whole reply."""
+    def expect_silence(self, token_limit: float = math.inf) -> None:
+        """The engine will send nothing before its whole reply, which has at most token_limit tokens."""
 
-    def seal(self, *, may_resume: bool = False) -> None:
-        """No engine can continue the output that follows. With may_resume, one perhaps can."""
+    def seal(self, *, may_resume: bool = False, needs_replay: bool = False) -> None:
+        """No engine can continue the output that follows. With may_resume, one perhaps can resume it.
+
+        needs_replay: only by generating the answer again.
+        """
 
     def finish(
         self, end: bytes, counts: TokenCounts, last_events: bytes = b"", usage: TokenUsage | None = None
@@ -125,6 +129,9 @@ class MonitoredEngine(Protocol):
 
     async def detect_work(self, is_full: bool) -> bool:
         """is_full: answers that are silent by design may occupy all slots, so that any other must queue."""
+
+    def list_unresumable_endpoints(self) -> list[str]:
+        """Return those on which it can neither continue nor replay an ordinary sampled stream."""
 
     def estimate_max_prompt_tokens(self, request: Start) -> int: ...
 

@@ -50,13 +50,13 @@ class _Probe:
     def save_prompt_details(self, details: bytes) -> None:
         pass
 
-    def expect_silence(self) -> None:
+    def expect_silence(self, token_limit: float = math.inf) -> None:
         pass
 
     def allow_silence(self) -> None:
         pass
 
-    def seal(self, *, may_resume: bool = False) -> None:
+    def seal(self, *, may_resume: bool = False, needs_replay: bool = False) -> None:
         pass
 
     def finish(

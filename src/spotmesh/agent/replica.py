@@ -74,7 +74,9 @@ class Replica:
             for generation in session.generations.values()
             if self.meter.is_silent(generation)
         )
-        return silent_count >= self.bounds.rated_streams
+        return silent_count >= self.bounds.rated_streams and not self.meter.are_replies_overdue(
+            time.monotonic()
+        )
 
     @property
     def has_backlog(self) -> bool:

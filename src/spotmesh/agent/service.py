@@ -100,7 +100,7 @@ class Agent:
         return ControllerLink(self._controller_links, self._build_report, self._apply_directive)
 
     def _build_report(self) -> AgentReport:
-        replica, deadline = self._replica, self._notice_deadline
+        replica, deadline, monitored = self._replica, self._notice_deadline, self._replica.monitored_engine
         # Controllers terminate a draining machine without streams, on which a worker may still resume some.
         may_be_redialed = time.monotonic() - replica.streams_lost_at < self._config.limits.stall_timeout_s
         is_needed = may_be_redialed or replica.answers.delays_drain
@@ -114,6 +114,7 @@ class Agent:
             uptime_s=time.monotonic() - self._started_at,
             router_link_count=len(replica.sessions),
             engine_error=replica.engine.last_error,
+            unresumable_endpoints=monitored.list_unresumable_endpoints() if monitored else [],
             is_reclaim_likely=isinstance(self._machine, ReclaimForecast) and self._machine.is_reclaim_likely,
             request_count=sum(len(session.generations) for session in replica.sessions),
             rated_streams=self._config.replica.rated_streams,

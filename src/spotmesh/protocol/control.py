@@ -63,6 +63,8 @@ class AgentReport(msgspec.Struct, frozen=True, tag=True):
     tokens_per_s: float | None = None
     prefill_tokens_per_s: float | None = None
     """Both as rated_streams."""
+    unresumable_endpoints: list[str] = []
+    """Those on which the engine can neither continue nor replay an ordinary sampled stream."""
 
 
 class RevisionCounts(msgspec.Struct):

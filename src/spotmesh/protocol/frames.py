@@ -90,6 +90,8 @@ class MarkNonResumable(Message, tag=3):
     stream_id: int
     may_resume: bool = False
     """A resume may succeed, or fail. So it is tried after a failure, but never to save time."""
+    needs_replay: bool = False
+    """With may_resume. The resume generates the answer again, so it is tried only once waiting has failed."""
 
 
 class Stall(Message, tag=4):

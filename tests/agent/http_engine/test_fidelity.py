@@ -470,17 +470,6 @@ async def test_stream_with_several_choices_or_log_probabilities_resumes(fields):
         await check_every_cut(server, engine, "chat", build_body("chat", **fields))
 
 
-@pytest.mark.parametrize("fields", [{"n": 2}, {"logprobs": True}, {"return_token_ids": True}])
-async def test_repeatable_stream_that_passes_through_is_neither_moved_nor_replayed(fields):
-    """vLLM groups a replay's tokens into other events (tokens-1, tokens-2)."""
-    body = build_body("chat", seed=1, **fields)
-    async with open_server(is_vllm=True, script="So it is") as (server, engine):
-        server.cut_counts = [2]
-        cut = await run_attempts(engine, "chat", body, 1)
-        resumed = await run_attempts(engine, "chat", body, 1, after=cut)
-    assert (cut.is_sealed, resumed.outcome.result(), len(server.requests)) == (True, "not_resumable", 1)
-
-
 async def test_token_ids_whose_text_the_engine_had_not_sent_are_withdrawn():
     body = build_body("chat")
     async with open_server(is_vllm=True, script="<think>a b<c<d e f\n</think>So", group_sizes=[3, 2]) as (

@@ -75,10 +75,10 @@ def start_request(session, stream_id, *, stream, prompt_token_count=1, **fields)
     )
 
 
-def fill_slots(server, session):
+def fill_slots(server, session, limit=None):
     server.is_blocked = True
     for stream_id in range(2):
-        start_request(session, stream_id, stream=False)
+        start_request(session, stream_id, stream=False, limit=limit)
 
 
 @pytest.mark.parametrize("source", ["/slots", "/metrics", None])
@@ -107,6 +107,14 @@ async def test_engine_that_hangs_with_only_whole_replies_is_noticed(tmp_path, mo
         await asyncio.sleep(1)
         setattr(server, fault, True)
         await wait_until(lambda: meter.speed < HUNG_SPEED, 5 if (source, fault) == (None, "is_hung") else 15)
+
+
+async def test_engine_without_work_reports_that_hangs_is_noticed_by_its_replies_token_limits(
+    tmp_path, monkeypatch
+):
+    async with start_agent(tmp_path, monkeypatch) as (server, meter, session):
+        fill_slots(server, session, limit=5)
+        await wait_until(lambda: meter.speed < HUNG_SPEED, 30)
 
 
 async def test_engine_without_the_completions_endpoint_recovers_from_a_stall(tmp_path, monkeypatch):

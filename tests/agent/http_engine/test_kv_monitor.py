@@ -3,10 +3,14 @@
 import asyncio
 
 import pytest
+from aiohttp import web
 
+from spotmesh.agent.http_engine import kv_monitor
 from spotmesh.agent.http_engine.kv_monitor import parse_kv_capacity, parse_kv_share
-from tests.agent.http_engine.harness import CHAT_BODY, open_engine, run_generation
+from tests.agent.http_engine.harness import CHAT_BODY, attach_engine, open_engine, run_generation
 from tests.support.model_server import format_events
+from tests.support.parsing_server import ParsingServer
+from tests.support.recorded_generation import RecordedGeneration
 
 VLLM_METRICS = b"""# TYPE vllm:kv_cache_usage_perc gauge
 vllm:kv_cache_usage_perc{engine="0",model_name="a} 7"} 0.25
@@ -49,3 +53,47 @@ async def test_overflow_of_a_shared_context_is_no_failure_and_shows_its_size(
         results = await asyncio.gather(*[run_generation(engine, CHAT_BODY) for _ in range(stream_count)])
         assert [outcome for _, outcome in results] == [expected_cause] * stream_count
         assert engine.kv_capacity_tokens == expected_capacity
+
+
+class AbortingServer(ParsingServer):
+    """It fails each answer whose request has `user: fail`, and delays those with `user: wait`."""
+
+    is_dead = False
+
+    async def _handle_request(self, request):
+        user = (await request.json()).get("user") if request.method == "POST" else None
+        if user == "wait":
+            await asyncio.sleep(1)
+        if user == "fail" or self.is_dead:
+            return web.Response(body=format_events([{"error": {"code": 500, "message": "No room."}}]))
+        return await super()._handle_request(request)
+
+
+@pytest.mark.parametrize(
+    ("users", "prompt_token_count", "is_dead", "expected_cause", "expected_capacity"),
+    [
+        (["fail"] * 3, 1500, False, "unavailable", 4096),
+        (["fail"] * 3, 3000, False, "unavailable", 6000),
+        (["fail"] * 3, 10, False, "unavailable", None),
+        (["fail"] * 3, 1500, True, "engine_failure", None),
+        (["fail"], 4000, False, "engine_failure", None),
+        (["fail", "fail", "wait", "wait"], 1500, False, "engine_failure", None),
+    ],
+)
+async def test_error_that_ends_most_answers_of_a_working_server_blames_none(
+    monkeypatch, users, prompt_token_count, is_dead, expected_cause, expected_capacity
+):
+    monkeypatch.setattr(kv_monitor, "ABORT_WINDOW_S", 1.0)
+    monkeypatch.setattr(kv_monitor, "SURVIVAL_TIMEOUT_S", 30.0)
+    server = AbortingServer(is_vllm=False)
+    async with server.serve() as url, attach_engine(url) as engine:
+        server.is_dead = is_dead
+        generations = [RecordedGeneration(CHAT_BODY | {"user": user}) for user in users]
+        for generation in generations:
+            generation.request.workload.prompt_token_count = prompt_token_count
+            engine.start(generation)
+        outcomes = await asyncio.gather(*(generation.outcome for generation in generations))
+        assert outcomes[: users.count("fail")] == [expected_cause] * users.count("fail")
+        assert engine.kv_capacity_tokens == expected_capacity
+        monkeypatch.setattr(kv_monitor, "INFERRED_CAPACITY_STEP_S", 1e-9)
+        assert expected_capacity is None or engine.kv_capacity_tokens > expected_capacity

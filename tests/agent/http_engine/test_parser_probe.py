@@ -55,7 +55,8 @@ async def test_ordinary_parser_is_recognized_with_each_way_of_forcing(options):
         (UNFORCEABLE, "So it is", "finished"),
         (UNFORCEABLE, "So it\nis", "finished"),
         ({"strips_newlines": True}, "So it is", "finished"),
-        ({"strips_newlines": True}, "So it\n is", "not_resumable"),
+        ({"strips_newlines": True}, "So it\n is", "finished"),
+        ({"strips_newlines": True, "accepts_token_ids": False}, "So it\n is", "not_resumable"),
     ],
 )
 async def test_sampled_stream_continues_only_if_its_first_token_arrives_whole(
@@ -67,7 +68,8 @@ async def test_sampled_stream_continues_only_if_its_first_token_arrives_whole(
         cut = await run_attempts(engine, "chat", body, 1)
 
         def diverge_in_replay(path, fields):
-            server.script = script if "kv_transfer_params" in fields else "Another sample"
+            is_continued = "kv_transfer_params" in fields or "continue_final_message" in fields
+            server.script = script if is_continued else "Another sample"
             return create_answer(path, fields)
 
         server.create_answer = diverge_in_replay

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from spotmesh.agent.answer.transcript import decode_transcript
 from tests.agent.http_engine.fidelity import (
     build_body,
     check_answer,
@@ -28,7 +29,8 @@ async def test_cut_inside_a_token_is_continued_from_the_token_before(script, fie
 
 
 async def test_continuation_that_does_not_repeat_the_start_of_the_token_is_an_error():
-    body = build_body("chat", **FIELDS)
+    # Without tools, the agent delivers the start of the token.
+    body = build_body("chat")
     async with open_server(is_vllm=True, script=TEXT, group_sizes=[2]) as (server, engine):
         server.cut_counts = [2]
         cut = await run_attempts(engine, "chat", body, 1)
@@ -47,7 +49,7 @@ async def test_text_without_token_ids_never_ends_inside_a_token(endpoint, group_
 
 @pytest.mark.parametrize("fields", [{}, {"seed": 1}])
 async def test_continuation_that_does_not_repeat_the_start_of_the_token_is_sampled_again(fields):
-    body = build_body("chat", **FIELDS, **fields)
+    body = build_body("chat", **fields)
     async with open_server(is_vllm=True, script=TEXT, group_sizes=[2]) as (server, engine):
         create_answer = server.create_answer
 
@@ -76,7 +78,6 @@ async def test_cut_in_a_run_of_punctuation_is_continued(endpoint, group_size, fi
         await check_every_cut(server, engine, endpoint, build_body(endpoint, **FIELDS, **fields))
 
 
-@pytest.mark.xfail(reason="tokens-3", raises=AssertionError, strict=True)
 async def test_cut_inside_a_token_that_is_never_sampled_again_resumes():
     body, unlikely_script = build_body("chat", **FIELDS), "#include <stdio>"
     async with open_server(is_vllm=True, script=unlikely_script, group_sizes=[2]) as (server, engine):
@@ -90,3 +91,18 @@ async def test_cut_inside_a_token_that_is_never_sampled_again_resumes():
 
         server.cut_counts, server.create_answer = [2], choose_script
         check_answer(server, "chat", body, await run_attempts(engine, "chat", body))
+
+
+@pytest.mark.parametrize("group_size", [1, 2, 3])
+async def test_text_with_tools_and_token_ids_never_ends_inside_a_token(group_size):
+    async with open_server(is_vllm=True, script=TEXT, group_sizes=[group_size]) as (server, engine):
+        generation = await run_attempts(engine, "chat", build_body("chat", **FIELDS))
+    token_ends = set(itertools.accumulate(server.decode_ids([each]) for each in server.encode_text(TEXT)))
+    transcripts = itertools.accumulate(entries for _, entries in generation.outputs)
+    assert token_ends >= {decode_transcript(transcript).content for transcript in transcripts}
+
+
+async def test_run_of_punctuation_with_token_ids_waits_for_one_token():
+    async with open_server(is_vllm=True, script="So" + '")(' * 7 + " it") as (_, engine):
+        generation = await run_attempts(engine, "chat", build_body("chat", **FIELDS))
+    assert len(generation.outputs) > 20

@@ -1,5 +1,6 @@
 """A stream leaves a slow replica only if that saves time. In simulated time."""
 
+import msgspec
 import pytest
 
 from tests.support.simulated_data_plane import simulate_data_plane
@@ -64,13 +65,26 @@ def test_short_silence_moves_only_a_stream_that_awaits_its_first_token(
     assert worker.counters.totals["resumes"] == is_moved
 
 
-@pytest.mark.xfail(reason="prefills-7", raises=AssertionError, strict=True)
-def test_move_of_a_whole_reply_discards_no_more_time_than_staying_would_cost(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "token_limit",
+    [
+        600,
+        pytest.param(
+            32_768, marks=pytest.mark.xfail(reason="prefills-7", raises=AssertionError, strict=True)
+        ),
+    ],
+)
+def test_move_of_a_whole_reply_discards_no_more_time_than_staying_would_cost(
+    tmp_path, monkeypatch, token_limit
+):
     with simulate_data_plane(tmp_path, 2, tokens_per_s=20) as plane:
         worker = plane.add_worker()
         attempt = plane.send_request(worker, max_tokens=600)
         plane.loop.run_for(0.5)
         (replica,) = [each for each in plane.replicas if each.stream_count]
+        # The answer still ends after 600 tokens.
+        (stream,) = worker.streams
+        stream.request = msgspec.structs.replace(stream.request, max_tokens=token_limit)
         withhold_output(monkeypatch, replica)
         plane.loop.run_for(8)
         set_speed(replica, 0.6)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from spotmesh.agent.streams.generation import ForwardedGeneration
 from spotmesh.router.streams.failure_history import EngineFailure, FailureHistory
 from tests.router.dispatch.test_slow_replica import set_speed
 from tests.support.simulated_data_plane import simulate_data_plane
@@ -78,9 +79,82 @@ def test_request_that_kills_every_machine_in_its_prefill_is_stopped(tmp_path, ma
     assert attempt.outcome == "engine_failed" and lost_count <= max_lost_count
 
 
-@pytest.mark.xfail(reason="loads-7", raises=AssertionError, strict=True)
 def test_whole_reply_is_not_blamed_for_two_unrelated_crashes():
     history = FailureHistory()
     for duration_s in (5, 4):
         failure = EngineFailure(duration_s, had_token=False, has_progress=False, withheld_token_count=0)
         assert not history.add_engine_failure(failure)
+
+
+def crash_busy_engines(plane, uptimes_s):
+    for uptime_s in uptimes_s:
+        plane.loop.run_for(uptime_s)
+        for replica in [each for each in plane.replicas if each.stream_count]:
+            replica.cut_streams("engine_failure")
+    plane.loop.run_for(60)
+
+
+@pytest.mark.parametrize(("crash_count", "expected_outcome"), [(2, "complete"), (3, "engine_failed")])
+def test_whole_reply_is_blamed_only_for_a_third_crash_after_its_prefill(
+    tmp_path, monkeypatch, crash_count, expected_outcome
+):
+    monkeypatch.setattr(ForwardedGeneration, "record_tokens", lambda each, *_: each.expect_silence())
+    with simulate_data_plane(tmp_path, 4, tokens_per_s=20) as plane:
+        attempt = plane.send_request(plane.add_worker(), max_tokens=400, stream=False)
+        crash_busy_engines(plane, [4] * crash_count)
+    assert attempt.outcome == expected_outcome
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_withheld_output_beside_other_answers_is_not_blamed_for_two_crashes_at_the_same_token(
+    tmp_path, monkeypatch, worker_count
+):
+    record_tokens = ForwardedGeneration.record_tokens
+
+    def withhold_long_prompt(generation, count, source):
+        is_withheld = generation.request.workload.prompt_token_count >= 500
+        record_tokens(generation, count, None if is_withheld else source)
+
+    with simulate_data_plane(tmp_path, 2, tokens_per_s=20) as plane:
+        workers = [plane.add_worker() for _ in range(worker_count)]
+        attempts = [plane.send_request(workers[0], 600, max_tokens=400)]
+        attempts += [plane.send_request(workers[-1], 10, max_tokens=400) for _ in range(6)]
+        plane.loop.run_for(1)
+        with monkeypatch.context() as patch:
+            patch.setattr(ForwardedGeneration, "record_tokens", withhold_long_prompt)
+            for _ in range(2):
+                plane.loop.run_for(4)
+                max(plane.replicas, key=lambda each: each.capacity.memory.used_tokens).cut_streams(
+                    "engine_failure"
+                )
+        plane.loop.run_for(60)
+    assert {attempt.outcome for attempt in attempts} == {"complete"}
+
+
+@pytest.mark.parametrize(("stream_count", "expected_outcome"), [(1, "engine_failed"), (3, "replica_failed")])
+def test_streams_that_share_all_their_failures_are_not_blamed(tmp_path, stream_count, expected_outcome):
+    with simulate_data_plane(tmp_path, 1, tokens_per_s=20) as plane:
+        worker = plane.add_worker()
+        attempts = [plane.send_request(worker, max_tokens=2000) for _ in range(stream_count)]
+        crash_busy_engines(plane, [8] * 4)
+    assert [attempt.outcome for attempt in attempts] == [expected_outcome] * stream_count
+
+
+@pytest.mark.parametrize(
+    ("needs_replay", "stall_s", "expected_count"), [(False, 4, 1), (True, 4, 0), (True, 60, 1)]
+)
+def test_stream_that_needs_a_replay_leaves_a_stalled_replica_only_at_its_timeout(
+    tmp_path, needs_replay, stall_s, expected_count
+):
+    with simulate_data_plane(tmp_path, 2, tokens_per_s=20) as plane:
+        worker = plane.add_worker()
+        attempt = plane.send_request(worker, max_tokens=200)
+        plane.loop.run_for(1)
+        replica = get_serving_replica(plane)
+        (generation,) = replica.sessions[0].generations.values()
+        generation.seal(may_resume=True, needs_replay=needs_replay)
+        set_speed(replica, 0.0)
+        plane.loop.run_for(stall_s)
+        set_speed(replica, 1.0)
+        plane.loop.run_for(30)
+    assert (attempt.outcome, worker.counters.totals["resumes"]) == ("complete", expected_count)

@@ -32,6 +32,7 @@ class FakeMachine:
     speed: float = 1.0
     stream_count: int = 0
     engine_error: str | None = None
+    unresumable_endpoints: tuple = ()
     failure: str | None = None
     is_reclaim_likely: bool = False
     is_confirmed: bool = False
@@ -65,6 +66,7 @@ class FakeMachine:
             self.speed,
             remaining_s,
             engine_error=self.engine_error,
+            unresumable_endpoints=list(self.unresumable_endpoints),
             is_reclaim_likely=self.is_reclaim_likely,
             rated_streams=self.rated_streams,
             uptime_s=now - self.launched_at,

@@ -3,7 +3,7 @@
 An answer is in one of three states, and only moves down this list:
 
     DELIVERING   Text goes out, except for an end at which a resume could not start (held_text.py).
-    SEALED       Output that the engine cannot continue went out, so a cut ends the stream with an error.
+    SEALED       Output that can be neither continued nor replayed went out, so a cut ends the stream.
     WITHHOLDING  A tool call or structured output has begun. It goes out with the completion marker.
 
 What is held is not in the transcript. After a cut the next engine generates it again.
@@ -63,9 +63,12 @@ class Answer(AnswerPlanner):
         self._withheld_kinds = withheld if self.request.is_streaming else WITHHELD_OUTPUTS
         if self.request.may_be_silent:
             generation.allow_silence()
-        # A replay may differ, and an engine may reject the logit_bias that carries a penalty.
-        has_penalty = get_output_penalty(self.request.fields, traits, "frequency_penalty")
-        if self.request.is_streaming and (self.request.needs_replay or has_penalty):
+        if not self.request.is_streaming:
+            return
+        if self.request.needs_replay or (self._labels and find_obstacle(self.request, traits, self._labels)):
+            generation.seal(may_resume=True, needs_replay=True)
+        elif get_output_penalty(self.request.fields, traits, "frequency_penalty"):
+            # An engine may reject the logit_bias that carries the penalty.
             generation.seal(may_resume=True)
 
     def _reset(self, prefix: Prefix) -> None:
@@ -187,7 +190,11 @@ class Answer(AnswerPlanner):
         if self._labels.issuperset(delta) or not request.is_streaming:
             return None
         self._labels.update(delta, self._hidden_texts or ())
-        return find_obstacle(request, self._traits, self._labels)
+        obstacle = find_obstacle(request, self._traits, self._labels)
+        if obstacle and request.can_replay and self._state is _State.DELIVERING:
+            self._generation.seal(may_resume=True, needs_replay=True)
+            return None
+        return obstacle
 
     def _deliver_pieces(self, pieces: list[TextSegment]) -> None:
         output, self.has_new_output = self._output, True

@@ -72,6 +72,8 @@ def continue_from_text(request: AnswerRequest, prefix: Prefix, traits: EngineTra
         )
     if prefix.content[-1:].isspace() and not traits.keeps_trailing_whitespace:
         raise NotResumableError("the chat template would trim the end of the prefix")
+    if traits.ends_in_unparsed_reasoning(prefix.content):
+        raise NotResumableError("the chat template would put the reasoning after a closed block")
     messages = list(fields["messages"])
     message = dict(messages.pop()) if request.has_prefill else {"role": "assistant"}
     message[CONTENT] = _get_prefill_text(message.get(CONTENT))

@@ -14,7 +14,8 @@ _WORD_SEPARATORS = string.punctuation + "".join(_WHITESPACE)
 _SEPARATOR_CHARACTERS = frozenset(_WORD_SEPARATORS)
 MARKUP_OPENERS = frozenset("<[{")
 _PLAIN_PUNCTUATION = tuple("-=|:+*_~.,;)]}")
-"""No parser's markup begins with one of these. Besides MARKUP_OPENERS, some begins with `>` or a backtick."""
+"""No parser's markup begins with one of these."""
+_MARKUP_STARTS = MARKUP_OPENERS.union(">`")
 _MAX_MARKUP_LENGTH = 24
 _find_partial_markup = re.compile(r'[<\[{][\w/|\uff5c\u2581":=-]*\Z').search
 
@@ -37,7 +38,8 @@ class HeldText:
     The next engine would miss a stop string that spans the cut, and its parser would send the markup again.
     Tokenizers merge whitespace with what follows, so whitespace waits for the next visible text, and
     punctuation with a newline for one more token. Of a token such as `><`, a parser of tool calls sends only
-    the start. Without token IDs to show that, punctuation waits for a word, or for take_unsplit_pieces().
+    the start, and a sampled continuation may never repeat it. So with tools, punctuation waits for a word, or
+    for take_unsplit_pieces().
     """
 
     def __init__(
@@ -75,7 +77,7 @@ class HeldText:
         if text.isspace() or not (has_word or earlier_text.strip()):
             return []
         # A parser of tool calls may take trailing whitespace for the start of one.
-        is_kept = piece.token_ids or (label == CONTENT and self._keeps_whitespace and not self._has_tools)
+        is_kept = not self._has_tools and (piece.token_ids or (label == CONTENT and self._keeps_whitespace))
         if is_kept and not self._is_ambiguous(self._text):
             return self.take_pieces()
         # The end of a word is the end of a token. Under a template that trims, there may be no better point.
@@ -93,13 +95,21 @@ class HeldText:
 
         What a parser has held of their last token would be the start of next_piece.
         """
-        if not (self._has_tools and self.pieces and self._text.endswith(_PUNCTUATION)):
+        if not (self._has_tools and self.pieces and self._text.strip()):
+            return []
+        has_token_ids = bool(self.pieces[-1].token_ids)
+        if not (has_token_ids or self._text.endswith(_PUNCTUATION)):
             return []
         labels = next_piece.delta.keys()
         if len(labels) != 1 or not labels <= TEXT_LABELS or labels != self.pieces[-1].delta.keys():
             return []
         (text,) = next_piece.delta.values()
-        is_unsplit = text.removeprefix(" ").startswith(_PLAIN_PUNCTUATION)
+        # Without token IDs, a cut before a word could fall where the tokenizer would merge the two.
+        is_unsplit = (
+            text[0] not in _MARKUP_STARTS
+            if has_token_ids
+            else text.removeprefix(" ").startswith(_PLAIN_PUNCTUATION)
+        )
         return self.take_pieces() if is_unsplit and not self._ends_in_partial_match(self._text) else []
 
     def take_pieces(self) -> list[TextSegment]:
@@ -107,7 +117,7 @@ class HeldText:
         return pieces
 
     def _is_ambiguous(self, text: str) -> bool:
-        if self._has_tools and text.endswith(_PUNCTUATION) and not self.pieces[-1].token_ids:
+        if self._has_tools and text.endswith(_PUNCTUATION):
             return True
         return self._ends_in_partial_match(text)
 

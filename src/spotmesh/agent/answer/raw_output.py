@@ -17,12 +17,12 @@ class RawOutput:
         self._entries.append(entry)
         self._generation.record_tokens(token_count, self)
 
-    def seal(self) -> None:
+    def seal(self, *, may_replay: bool = False) -> None:
         """Call before the first event that no engine can continue."""
         if not self.is_sealed:
             self.is_sealed = True
             self._entries.append(SEAL_ENTRY)
-            self._generation.seal()
+            self._generation.seal(may_resume=may_replay, needs_replay=may_replay)
 
     def take_output(self) -> tuple[bytes, bytes]:
         output = b"".join(self._events), b"".join(self._entries)

@@ -48,9 +48,13 @@ class AnswerRequest:
     """No continuation can restore the state of the engine's sampler, or an open reasoning block."""
 
     @property
+    def can_replay(self) -> bool:
+        return not self.is_opaque and has_fixed_sample(self.fields)
+
+    @property
     def is_unrepeatable(self) -> bool:
         """Whether neither a continuation nor a replay could resume the answer."""
-        return self.is_opaque or (self.needs_replay and not has_fixed_sample(self.fields))
+        return self.is_opaque or (self.needs_replay and not self.can_replay)
 
     @property
     def may_be_silent(self) -> bool:

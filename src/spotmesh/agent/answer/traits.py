@@ -9,6 +9,8 @@ class EngineTraits:
     """Its `owned_by` in /v1/models, if that is one of REVIEWED_SERVERS."""
     allowed_fields: frozenset[str] = frozenset()
     """engine.allowed_fields."""
+    serves_chats: bool = True
+    """A base model has no chat template."""
     continues_messages: bool = False
     """It continues the content of a trailing assistant message under continue_final_message."""
     continues_by_default: bool = False
@@ -55,6 +57,8 @@ class EngineTraits:
     """It draws a seed for a request without one, and repeats its sample if given that seed (llama.cpp)."""
     has_raw_reasoning: bool = False
     """It returns reasoning as content, unless the request sets reasoning_format (llama.cpp)."""
+    unparsed_reasoning_tags: tuple[str, str] | None = None
+    """It leaves reasoning in the content between these, and puts an empty block before continued content."""
     may_strip_whitespace: bool = False
     """No probe has shown that its parsers keep a newline or a space that begins the output."""
     may_parse_leading_text: bool = False
@@ -75,6 +79,10 @@ class EngineTraits:
     """It answers a trailing assistant message with a new one, even under continue_final_message."""
     is_hosted: bool = False
     """It is an overflow endpoint, where a request acts on the operator's account."""
+
+    def ends_in_unparsed_reasoning(self, content: str) -> bool:
+        tags = self.unparsed_reasoning_tags
+        return tags is not None and content.lstrip().startswith(tags[0]) and tags[1] not in content
 
     @property
     def thinking_budget_field(self) -> str:

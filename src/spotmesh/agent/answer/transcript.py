@@ -15,6 +15,9 @@ SEAL_ENTRY = b'"seal"\n'
 RESTART_ENTRY = b'"restart"\n'
 """The preceding entries are void. Only a non-streaming answer can start again."""
 
+Digests = dict[str, tuple[int, int]]
+"""The length and the checksum of each sequence that a client has (choice_digests.py)."""
+
 
 class Entry(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     token_count: int
@@ -31,6 +34,8 @@ class Entry(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """The first engine's count, in the first entry."""
     lacks_counts: bool = False
     """In the first entry of an engine whose events do not say how many tokens they hold."""
+    digests: Digests = {}
+    """Of a stream that passes through, those that this entry's events have changed."""
 
 
 @dataclass
@@ -51,6 +56,7 @@ class Prefix:
     """token_count may include tokens that follow the text."""
     lacks_counts: bool = False
     """token_count may count an event of several tokens as one."""
+    digests: Digests = field(default_factory=dict)
     has_output: bool = False
     is_sealed: bool = False
     has_reasoning_after_content: bool = False
@@ -103,6 +109,7 @@ def decode_transcript(transcript: bytes) -> Prefix:
             prefix.has_output, prefix.may_hide_tokens = True, entry.may_hide_tokens
             prefix.token_count += entry.token_count
             prefix.lacks_counts |= entry.lacks_counts
+            prefix.digests.update(entry.digests)
             prefix.token_ids += entry.token_ids
             del prefix.token_ids[prefix.token_count :]
             prefix.prompt_tokens = prefix.prompt_tokens or entry.prompt_tokens

@@ -43,6 +43,25 @@ class ContinuationOpening:
         self._is_open = True
         self._blank_event_count = 0
         self._call_name: object = None
+        self._stripped_text = ""
+
+    def confirm_text(self, generated_text: str, content: str) -> None:
+        """Call first, with the text of the first tokens and the content that they became."""
+        visible_text, visible_content = generated_text.lstrip(), content.lstrip()
+        # Some tokenizers remove spaces before punctuation when they decode.
+        if not "".join(visible_text.split()).startswith("".join(visible_content.split())):
+            raise MisparsedContinuationError("the engine's parser changed the start of the continuation")
+        whitespace, kept = generated_text.removesuffix(visible_text), content.removesuffix(visible_content)
+        if whitespace.endswith(kept):
+            self._stripped_text, self._has_unchecked_whitespace = whitespace.removesuffix(kept), False
+
+    def restore_whitespace(self, delta: JsonObject) -> None:
+        """Take each delta. The first with output gets the whitespace that the parser has stripped."""
+        if self._stripped_text and delta:
+            fields = {CONTENT: self._stripped_text + delta.pop(CONTENT, ""), **delta}
+            delta.clear()
+            delta.update(fields)
+            self._stripped_text = ""
 
     def check_whitespace(self, text: str, token_count: int) -> None:
         """Take the content of each event that has output or tokens other than the end-of-turn token."""

@@ -30,7 +30,7 @@ current_traceparent = ContextVar("traceparent", default="")
 """Set in the task of a generation, so that each of its requests belongs to the client's trace."""
 
 ReplyHook = Callable[[], Awaitable[object]]
-"""Awaited between the head of a reply and its body."""
+"""on_head is awaited between the head of a reply and its body, and on_read after the events of one read."""
 
 
 class _Detokenized(msgspec.Struct):
@@ -92,6 +92,7 @@ class ServerClient:
         handle_event: Callable[[ServerEvent], bool],
         record_activity: Callable[[], None] = lambda: None,
         on_head: ReplyHook | None = None,
+        on_read: ReplyHook | None = None,
     ) -> None:
         """Pass on events until handle_event returns True. Bytes that complete no event are activity."""
         parser = EventParser()
@@ -101,6 +102,8 @@ class ServerClient:
                     record_activity()
                 elif any(map(handle_event, events)):
                     return
+                elif on_read:
+                    await on_read()
         raise EngineError("the stream ended before its last event")
 
     async def read_payloads(
@@ -110,6 +113,7 @@ class ServerClient:
         handle_payload: Callable[[bytes], None],
         record_activity: Callable[[], None] = lambda: None,
         on_head: ReplyHook | None = None,
+        on_read: ReplyHook | None = None,
     ) -> None:
         """Pass on the JSON of each event that precedes [DONE]."""
 
@@ -121,7 +125,7 @@ class ServerClient:
                 handle_payload(payload)
             return payload == DONE_PAYLOAD
 
-        await self.read_events(path, fields, handle_event, record_activity, on_head)
+        await self.read_events(path, fields, handle_event, record_activity, on_head, on_read)
 
     async def fetch_prompt_ids(self, fields: JsonObject) -> list[int]:
         """Return the token IDs of a chat's prompt, or none if the server does not report them.

@@ -16,6 +16,7 @@ from spotmesh.agent.answer.deltas import CONTENT, TEXT_LABELS
 from spotmesh.agent.answer.errors import (
     ContinuationRejectedError,
     EngineError,
+    EngineUnavailableError,
     EngineUnreachableError,
     NotResumableError,
     ReplyTooLargeError,
@@ -130,6 +131,16 @@ class HttpEngine:
 
     async def count_tokens(self, body: bytes) -> int:
         return await fetch_token_count(self._client, body, self.traits)
+
+    def list_unresumable_endpoints(self) -> list[str]:
+        traits = self.traits
+        keeps_reasoning = not traits.reasons_by_default or (
+            traits.continues_reasoning and traits.keeps_reasoning
+        )
+        continues_text = traits.continues_messages and keeps_reasoning and not traits.has_raw_reasoning
+        if continues_text or traits.continues_token_ids or not traits.serves_chats:
+            return []
+        return ["responses"] if traits.has_random_seed else ["chat", "messages", "responses"]
 
     def estimate_max_prompt_tokens(self, request: Start) -> int:
         return estimate_max_prompt_tokens(request)
@@ -274,6 +285,16 @@ class HttpEngine:
         await self._process.stop()
 
     async def _run_generation(self, generation: Generation) -> None:
+        try:
+            await self._run_within_limit(generation)
+        except EngineError as error:
+            if not self.traits.is_hosted and await self._kv_monitor.detect_shared_abort(
+                generation, error, self._tasks, self.max_model_len
+            ):
+                raise EngineUnavailableError(f"{error}, as in most answers", error.engine_message) from None
+            raise
+
+    async def _run_within_limit(self, generation: Generation) -> None:
         """vLLM rejects a token limit that exceeds the rest of its context, which then bounds the answer."""
         current_traceparent.set(generation.request.traceparent)
         is_bounded = self._max_tokens is None or (self.max_model_len or math.inf) <= self._max_tokens

@@ -1,6 +1,7 @@
 """Runs one generation of a chat or a completion against the server."""
 
 import contextlib
+import math
 from collections.abc import Collection
 
 import msgspec
@@ -37,6 +38,7 @@ from spotmesh.agent.http_engine.endings import confirm_by_tokens, confirm_unprov
 from spotmesh.agent.http_engine.finish_reason import LIMIT_REASONS, CallCheck
 from spotmesh.agent.http_engine.large_json import run_step
 from spotmesh.agent.http_engine.opaque_relay import OpaqueRelay
+from spotmesh.agent.http_engine.opening_gate import OpeningGate
 from spotmesh.agent.http_engine.relay import StreamRelay
 from spotmesh.agent.http_engine.tokenizer import fetch_token_ids, has_special_token, tokenize_suffix
 from spotmesh.config.engine import WithheldOutput
@@ -243,7 +245,14 @@ class Exchange:
         relay = StreamRelay(
             self._answer, self._traits, generation.record_activity, generation.record_work, opening
         )
-        await self._read_stream(fields, relay)
+        if opening and self._traits.continues_token_ids:
+            gate = OpeningGate(
+                self._client, self._traits, opening, relay.handle_payload, generation.record_activity
+            )
+            await self._read_stream(fields | {"return_token_ids": True}, relay, gate)
+            await gate.release_events()
+        else:
+            await self._read_stream(fields, relay)
         ending, token_id = relay.get_ending(), relay.get_stop_token_id()
         truncation = await self._create_call_check(fields).find_truncation(ending)
         if ending.has_invalid_call and not (ending.finish_reason in LIMIT_REASONS or ending.matched_stop):
@@ -263,7 +272,7 @@ class Exchange:
                 choice["finish_reason"] = await check.find_truncation(ending) or ending.finish_reason
             relay.finish_answer()
             return
-        generation.expect_silence()
+        generation.expect_silence(self._request.get_token_limit() or math.inf)
         body = await self._client.fetch_body(self._path, fields | relay.options, self._on_head)
         reply, counts = await run_step(lambda: relay.parse_whole_reply(body))
         is_confirmed = True
@@ -288,14 +297,17 @@ class Exchange:
             return True
         return await confirm_by_tokens(self._client, token_ids, self._request.fields)
 
-    async def _read_stream(self, fields: JsonObject, relay: StreamRelay | OpaqueRelay) -> None:
+    async def _read_stream(
+        self, fields: JsonObject, relay: StreamRelay | OpaqueRelay, gate: OpeningGate | None = None
+    ) -> None:
         try:
             await self._client.read_payloads(
                 self._path,
                 fields | relay.options,
-                relay.handle_payload,
+                (gate or relay).handle_payload,
                 self._generation.record_activity,
                 self._on_head,
+                gate.release_events if gate else None,
             )
         except RequestRejectedError as error:
             if relay.has_output:

@@ -4,13 +4,15 @@ from collections import defaultdict
 from collections.abc import Collection
 
 from spotmesh.agent.answer.billing import correct_cached_tokens, correct_counts
+from spotmesh.agent.answer.choice_digests import ChoiceDigests
 from spotmesh.agent.answer.deltas import OUTPUT_FIELDS, REASONING_FIELDS, JsonObject, list_arguments
 from spotmesh.agent.answer.errors import MAX_REPLY_BYTES, EngineError, NotResumableError, ReplyTooLargeError
 from spotmesh.agent.answer.output import DONE_EVENT, build_identity, format_event
 from spotmesh.agent.answer.raw_output import RawOutput
+from spotmesh.agent.answer.replay import ReplayDivergedError
 from spotmesh.agent.answer.request import AnswerRequest
 from spotmesh.agent.answer.traits import EngineTraits
-from spotmesh.agent.answer.transcript import Entry, encode_entry
+from spotmesh.agent.answer.transcript import Entry, decode_transcript, encode_entry
 from spotmesh.agent.engine import Generation, TokenCounts
 from spotmesh.agent.http_engine.endings import CallArguments, get_arguments_text
 from spotmesh.agent.http_engine.finish_reason import ReportedEnding, get_matched_stop
@@ -80,9 +82,15 @@ class OpaqueRelay:
             if request.omits_reasoning:
                 # vLLM would omit the token IDs together with the reasoning.
                 self.options["include_reasoning"] = True
+        self._digests: ChoiceDigests | None = None
+        """None if no replay would repeat the answer."""
+        self._opening_choices: list[JsonObject] = []
         if request.is_streaming:
-            if generation.request.transcript:
+            prefix = decode_transcript(generation.request.transcript)
+            if generation.request.transcript and not (prefix.digests and request.is_deterministic):
                 raise NotResumableError("the client has output that cannot be continued")
+            if request.is_deterministic and not traits.is_hosted:
+                self._digests, self._token_count = ChoiceDigests(prefix.digests), prefix.token_count
             options = request.fields.get("stream_options") or {}
             self.options["stream_options"] = (options if request.includes_usage else {}) | COUNTING_OPTIONS
 
@@ -99,6 +107,7 @@ class OpaqueRelay:
         if reply.usage and choices and not self._request.includes_continuous_usage:
             del fields["usage"]
         self.remove_unrequested_fields(fields)
+        has_new_output = not choices or self._remove_repeated_output(fields)
         event, new_token_count = format_event(fields | self._identity), self._count_new_tokens(reply)
         for choice in choices:
             is_finished = self._is_finished_by_index.get(choice.index, False)
@@ -107,6 +116,9 @@ class OpaqueRelay:
             self._token_ids_by_index[choice.index] += choice.token_ids or ()
         if reply.usage and not choices:
             self._usage_event = event if self._request.includes_usage else b""
+        elif not has_new_output:
+            self._opening_token_count += new_token_count
+            self._generation.record_tokens(_estimate_event_tokens(choices), None)
         elif any(map(self._is_withheld, choices)):
             self._withheld_indexes.update(choice.index for choice in choices)
             is_last = any(choice.finish_reason for choice in choices)
@@ -117,21 +129,28 @@ class OpaqueRelay:
             if any(choice.get_output() for choice in choices):
                 self._generation.record_tokens(_estimate_event_tokens(choices), None)
         elif self._output.is_sealed or any(choice.get_output() for choice in choices):
-            self._output.seal()
+            self._output.seal(may_replay=self._digests is not None)
+            sent_choices = [*self._opening_choices, *(fields.get("choices") or ())]
+            digests = self._digests.add_choices(sent_choices) if self._digests else {}
             prompt_tokens = self._usage.prompt_tokens if self._usage else 0
-            entry = encode_entry(Entry(self._opening_token_count + new_token_count, {}, [], prompt_tokens))
+            entry = encode_entry(
+                Entry(self._opening_token_count + new_token_count, {}, [], prompt_tokens, digests=digests)
+            )
             events = b"".join(self._opening_events) + event
             self._output.add_events(events, _estimate_event_tokens(choices), entry)
-            self._opening_events, self._opening_token_count = [], 0
+            self._opening_events, self._opening_choices, self._opening_token_count = [], [], 0
         else:
             self._opening_token_count += new_token_count
             self._opening_events.append(event)
+            self._opening_choices += fields.get("choices") or ()
             self._generation.record_activity()
 
     def list_endings(self, reply: JsonObject | None = None) -> list[tuple[JsonObject, ReportedEnding]]:
         """Return each choice of reply, or else of the stream's last events. The caller may change it."""
         if reply is None and not (self._is_finished_by_index and all(self._is_finished_by_index.values())):
             raise EngineError("the server sent [DONE] before a finish_reason for every choice")
+        if self._digests and self._digests.is_replaying:
+            raise ReplayDivergedError("the replay ended inside the prefix")
         events = [reply] if reply else [event for event in self._finish_events if isinstance(event, dict)]
         choices = [choice for event in events for choice in event["choices"] if choice.get("finish_reason")]
         usage, endings = self._usage or Usage(), []
@@ -182,6 +201,14 @@ class OpaqueRelay:
                 choice["token_ids"] = None
             if self._request.omits_reasoning:
                 self._remove_reasoning(choice)
+
+    def _remove_repeated_output(self, event: JsonObject) -> bool:
+        """Return False if the client has all that event holds."""
+        if not (self._digests and self._digests.is_replaying):
+            return True
+        event.pop("prompt_token_ids", None)
+        event["choices"] = list(filter(self._digests.remove_repeated_output, event["choices"]))
+        return bool(event["choices"])
 
     def _count_new_tokens(self, reply: Reply) -> int:
         """An event may hold several tokens, and a running count may be that of only one choice."""

@@ -40,27 +40,29 @@ async def probe_parsers(client: ServerClient, traits: EngineTraits) -> EngineTra
     # A server without a tool parser refuses tools.
     has_tools = bool((await try_probe(client, {"messages": [QUESTION], **TOOL_FIELDS})).prompt_token_count)
     whitespace_cases = itertools.product(PREFIXES_BY_WHITESPACE, ({}, TOOL_FIELDS) if has_tools else ({},))
-    spaced = await asyncio.gather(*(_probe_leading_text(client, traits, *case) for case in whitespace_cases))
+    spaced = await asyncio.gather(*(probe_leading_text(client, traits, *case) for case in whitespace_cases))
     opened = await asyncio.gather(
-        *(_probe_leading_text(client, traits, text, TOOL_FIELDS) for text in CALL_OPENERS)
+        *(probe_leading_text(client, traits, text, TOOL_FIELDS) for text in CALL_OPENERS)
     )
     return replace(traits, may_strip_whitespace=not all(spaced), may_parse_leading_text=not all(opened))
 
 
-async def _probe_leading_text(
+async def probe_leading_text(
     client: ServerClient, traits: EngineTraits, text: str, options: JsonObject
 ) -> bool:
     """Return whether any way of asking gives content that begins as text does."""
     prefix = PREFIXES_BY_WHITESPACE.get(text, PREFIX)
     fields = build_continued_chat(prefix) if traits.continues_messages else {"messages": [QUESTION]}
     # A parser may strip only the first token, so a second newline would hide the loss.
-    fields |= options | {"max_tokens": OPENER_TOKEN_COUNT if text in CALL_OPENERS else 1}
+    fields |= options | {"max_tokens": 1 if text in PREFIXES_BY_WHITESPACE else OPENER_TOKEN_COUNT}
     for forcing_fields in await _list_forcing_fields(client, text):
         # Some reasoning parsers read NO_THINKING, and Mistral's tokenizers refuse it.
         for thinking_fields in (NO_THINKING, {}):
             result = await try_probe(client, fields | forcing_fields | thinking_fields)
             # A parser that holds an opener until the end has been waiting for a call.
-            if result.content.startswith(text[0]) and (result.has_early_output or text not in CALL_OPENERS):
+            if result.content.startswith(text[0]) and (
+                result.has_early_output or text in PREFIXES_BY_WHITESPACE
+            ):
                 return True
             if result.prompt_token_count:
                 break
@@ -73,7 +75,7 @@ async def _list_forcing_fields(client: ServerClient, text: str) -> list[JsonObje
     token_ids = await try_request(client, lambda: fetch_token_ids(client, "a" + text))
     by_token = list_forcing_fields(token_ids[-1]) if token_ids else []
     # SGLang's parsers hold all text that ends in the start of their tag, as `<<<` does.
-    suffix = " a" if text in CALL_OPENERS else ""
+    suffix = "" if text in PREFIXES_BY_WHITESPACE else " a"
     return [*by_token, {"regex": f"({re.escape(text)}{suffix})+"}, {}]
 
 

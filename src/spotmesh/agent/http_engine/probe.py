@@ -25,11 +25,9 @@ from spotmesh.agent.http_engine.penalty_probe import (
     probe_default_repetition_penalty,
 )
 from spotmesh.agent.http_engine.probe_requests import (
-    NO_THINKING,
     PREFIX,
     QUESTION,
     REJECTION_COUNT,
-    ProbeResult,
     build_continued_chat,
     generate_plain_answer,
     run_probe,
@@ -38,13 +36,11 @@ from spotmesh.agent.http_engine.probe_requests import (
     try_request,
 )
 from spotmesh.agent.http_engine.relay import COUNTING_OPTIONS
+from spotmesh.agent.http_engine.template_probe import probe_messages
 from spotmesh.agent.http_engine.tokenizer import fetch_token_ids
 from spotmesh.protocol.openai import BYTES_PER_TOKEN
 
 SHORT_ANSWER_FIELDS = {"max_tokens": 3, "ignore_eos": True}
-PREFIX_TOKEN_COUNTS = range(1, 5)
-"""What PREFIX adds to the prompt when it is continued. It may replace an opening of a reasoning block.
-Closing the message and opening another adds at least five tokens."""
 CUT_ANSWER_TOKEN_COUNT = 12
 COLD_PROMPT_WORDS = ("the", "and", "for", "one", "two", "not", "new", "get", "set", "map")
 COLD_PROMPT_WORD_COUNTS = (1, 32, 128, 512)
@@ -53,12 +49,6 @@ SUFFICIENT_PREFILL_S = 0.25
 """A longer prompt would only delay a slow server's readiness."""
 RANDOM_SEED = 2**32 - 1
 """llama.cpp's seed, unless its --seed option sets one."""
-SCHEMA = {
-    "type": "object",
-    "properties": {"a": {"const": PREFIX + " four"}},
-    "required": ["a"],
-    "additionalProperties": False,
-}
 
 
 class _ModelMeta(msgspec.Struct):
@@ -79,9 +69,9 @@ class _ModelList(msgspec.Struct):
 async def probe_server(client: ServerClient) -> EngineTraits:
     """Raise EngineError or RequestRejectedError if neither endpoint generates a token."""
     prompt_fields, plain = await generate_plain_answer(client)
-    traits = EngineTraits()
+    traits = EngineTraits(serves_chats=False)
     if "messages" in prompt_fields:
-        traits = await _probe_messages(client, plain)
+        traits = await probe_messages(client, plain)
         continues_token_ids = await try_request(client, lambda: _probe_token_ids(client))
         traits = replace(traits, continues_token_ids=bool(continues_token_ids))
     counted = await try_probe(
@@ -140,48 +130,6 @@ async def _probe_stop_strings(client: ServerClient, traits: EngineTraits) -> Eng
 
 async def _probe_tokenizer(client: ServerClient) -> bool:
     return PREFIX in await client.fetch_token_text(await fetch_token_ids(client, PREFIX))
-
-
-async def _probe_messages(client: ServerClient, plain: ProbeResult) -> EngineTraits:
-    continued = await try_probe(client, build_continued_chat(PREFIX))
-    added_count = continued.prompt_token_count - plain.prompt_token_count
-    if added_count not in PREFIX_TOKEN_COUNTS:
-        opened = await try_probe(client, {"messages": [QUESTION], **NO_THINKING})
-        filled = await try_probe(client, build_continued_chat(PREFIX) | NO_THINKING)
-        added_count = filled.prompt_token_count - opened.prompt_token_count
-    if added_count not in PREFIX_TOKEN_COUNTS or not continued.prompt_token_count:
-        return EngineTraits()
-    unflagged = await try_probe(client, {"messages": build_continued_chat(PREFIX)["messages"]})
-    padded = await try_probe(client, build_continued_chat(PREFIX + "\n"))
-    inside = await try_probe(client, build_continued_chat("", PREFIX))
-    longer = await try_probe(client, build_continued_chat("", f"{PREFIX} {PREFIX}"))
-    after = await try_probe(client, build_continued_chat(PREFIX, PREFIX))
-    schema_format = {"type": "json_schema", "json_schema": {"name": "probe", "schema": SCHEMA}}
-    partial_json = '{"a": "' + PREFIX
-    constrained = await try_probe(
-        client, build_continued_chat(partial_json) | {"response_format": schema_format, "max_tokens": 2}
-    )
-    reasoning = "".join(str(inside.message.get(label, "")) for label in REASONING_LABELS)
-    return EngineTraits(
-        continues_messages=True,
-        continues_by_default=unflagged.prompt_token_count == continued.prompt_token_count,
-        echoes_prefix=continued.content.startswith(PREFIX),
-        keeps_trailing_whitespace=padded.prompt_token_count > continued.prompt_token_count,
-        continues_reasoning=(
-            bool(reasoning)
-            and PREFIX not in reasoning
-            and longer.prompt_token_count > inside.prompt_token_count
-        ),
-        has_raw_reasoning=(
-            plain.has_timings
-            and inside.message.keys() == {CONTENT}
-            and longer.prompt_token_count > inside.prompt_token_count
-        ),
-        keeps_reasoning=(
-            after.prompt_token_count > continued.prompt_token_count and after.message.keys() <= {CONTENT}
-        ),
-        continues_schemas=constrained.content.removeprefix(partial_json).startswith(" f"),
-    )
 
 
 async def _probe_token_ids(client: ServerClient) -> bool:

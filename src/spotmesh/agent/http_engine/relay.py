@@ -186,6 +186,7 @@ class StreamRelay:
         if "tool_calls" in delta:
             self._arguments.add_delta(delta)
         if opening := self._opening:
+            opening.restore_whitespace(delta)
             if delta or token_count > (choice.finish_reason == "stop"):
                 opening.check_whitespace(delta.get(CONTENT, ""), token_count)
             opening.add_text(delta.get(CONTENT, ""))

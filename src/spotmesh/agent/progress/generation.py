@@ -1,6 +1,7 @@
 """The state and the deadline of one generation (journal/decisions/progress-states.md)."""
 
 import enum
+import math
 from dataclasses import dataclass
 
 SAMPLE_INTERVAL_S = 0.125
@@ -20,6 +21,8 @@ class State(enum.Enum):
     """Only this state has a speed."""
     WITHHELD = enum.auto()
     """The engine keeps its output back, or has lost the request. It says nothing about the engine."""
+    ANSWERED = enum.auto()
+    """The engine has sent its whole reply or its rejection, so it no longer reads the prompt."""
 
 
 PROMPT_STATES = (State.PREFILLING, State.QUEUED)
@@ -49,6 +52,8 @@ class Progress:
     state: State = State.PREFILLING
     may_be_silent: bool = False
     """The engine may keep the answer to itself for any time, as some do with a tool call."""
+    token_limit: float = math.inf
+    """Of a whole reply."""
     has_comment: bool = False
     """Since its last token."""
     token_count: int = 0

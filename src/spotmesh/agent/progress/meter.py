@@ -31,6 +31,8 @@ MAX_DECODE_SILENCE_S = 1.5
 MAX_PREFILL_SILENCE_S = 60.0
 """A server's HTTP layer may send comments while its model hangs. So they extend deadlines only this long
 without a token for anyone, probes included: the first during an answer, and the second otherwise."""
+MAX_CANCEL_DELAY_S = 1.5
+"""llama.cpp looks for closed connections once a second. Until then, it may begin a batch for one."""
 
 
 class ProgressMeter:
@@ -51,9 +53,11 @@ class ProgressMeter:
         self._batch_timer = BatchTimer()
         self._progresses: dict[Hashable, Progress] = {}
         self._ended: list[tuple[Progress, float]] = []
+        self._cancelled_prompts: dict[Progress, float] = {}
+        """When each was cancelled. The engine may still be reading them, since it finishes its batch."""
         self._samples: deque[tuple[int, float]] = deque()
         self._sampled_at = self._measurement_paused_at = now
-        self._worked_at = self._token_at = -math.inf
+        self._worked_at = self._token_at = self._replied_at = -math.inf
         self._work_deadline = -math.inf
         """Until then, the engine's last report of work explains why a prompt has no token."""
         self._silent_since = now
@@ -110,16 +114,41 @@ class ProgressMeter:
     def may_be_silent(self, key: Hashable) -> bool:
         return self._progresses[key].may_be_silent
 
-    def expect_silence(self, key: Hashable) -> None:
+    def are_replies_overdue(self, now: float) -> bool:
+        """Return whether an engine at HUNG_SPEED would have finished any one of its silent answers by now."""
+        silent = [each for each in self._progresses.values() if each.state is State.WITHHELD]
+        # The engine reads their prompts one after another, and decodes them together.
+        prefill_s = sum(each.cold_prefill_s for each in silent) / DURATION_TOLERANCE
+        share = min(1.0, self._replica.rated_streams / max(1, len(silent)))
+        return all(
+            (now - max(each.started_at, self._replied_at, self._token_at)) * HUNG_SPEED
+            > prefill_s + each.token_limit / (self._replica.tokens_per_s * share)
+            for each in silent
+        )
+
+    def expect_silence(self, key: Hashable, token_limit: float = math.inf) -> None:
         """The engine will send nothing before its whole reply."""
         progress = self._progresses[key]
+        progress.token_limit = token_limit
         progress.state, progress.may_be_silent = State.WITHHELD, True
         self._prefill.expect_silence(key)
 
+    def record_reply(self, key: Hashable) -> None:
+        """Call before record_end() if the engine has ended the generation. Any other end is a cancel."""
+        if (progress := self._progresses.get(key)) and not progress.token_count:
+            progress.state = State.ANSWERED
+
     def record_end(self, key: Hashable, now: float) -> None:
-        if progress := self._progresses.pop(key, None):
-            self._ended.append((progress, now))
+        if (progress := self._progresses.pop(key, None)) is None:
+            return
+        self._ended.append((progress, now))
+        if progress.state is State.ANSWERED:
+            self._replied_at = now
+        if progress.token_count or progress.state is State.ANSWERED or progress.started_at == now:
             self._batch_timer.remove_prompt(progress)
+        else:
+            progress.predicted_at = max(progress.predicted_at, self._work_deadline)
+            self._cancelled_prompts[progress] = now
 
     def reset_speed(self) -> None:
         self.speed = 1.0
@@ -129,7 +158,8 @@ class ProgressMeter:
         """Take one sample. The speed keeps its value while there is nothing to measure."""
         token_count, stream_s, waiting = self._collect_tokens(now)
         self.token_count += token_count
-        is_prefilling = self._is_in_long_prefill(waiting, token_count, now)
+        self._remove_finished_prompts(token_count, now)
+        is_prefilling = self._is_in_long_prefill([*self._cancelled_prompts, *waiting], token_count, now)
         if token_count:
             self._token_at = now
         if token_count or is_prefilling or (not self.is_measuring and self.speed >= HUNG_SPEED):
@@ -207,6 +237,13 @@ class ProgressMeter:
         for progress in waiting:
             progress.record_silence(largest_count, progress is oldest and now <= self._work_deadline, now)
         return token_count, stream_s, waiting
+
+    def _remove_finished_prompts(self, token_count: int, now: float) -> None:
+        """A token shows that the engine has finished the step in which it read a cancelled prompt."""
+        for prompt, cancelled_at in list(self._cancelled_prompts.items()):
+            if now > prompt.predicted_at or (token_count and now > cancelled_at + MAX_CANCEL_DELAY_S):
+                del self._cancelled_prompts[prompt]
+                self._batch_timer.remove_prompt(prompt)
 
     def _is_in_long_prefill(self, waiting: list[Progress], token_count: int, now: float) -> bool:
         prompts = [progress for progress in waiting if not progress.token_count]

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 import traceback
 from collections.abc import Callable, Iterator
@@ -187,7 +188,8 @@ class ForwardedGeneration:
         progress.token_count += token_count
         progress.event_token_count = token_count
         if source is not None:
-            self._output_token_count = progress.token_count
+            if token_count:
+                self._output_token_count = progress.token_count
             if (recorder := self.recorder) is None:
                 self._source = source
             else:
@@ -248,14 +250,14 @@ class ForwardedGeneration:
     def allow_silence(self) -> None:
         self._progress.may_be_silent = True
 
-    def expect_silence(self) -> None:
-        self._meter.expect_silence(self)
+    def expect_silence(self, token_limit: float = math.inf) -> None:
+        self._meter.expect_silence(self, token_limit * self.request.workload.stream_count)
 
     def report_stall(self, duration_s: float) -> None:
         self._add_message(Stall(self._stream_id, duration_s), is_urgent=True)
 
-    def seal(self, *, may_resume: bool = False) -> None:
-        message = MarkNonResumable(self._stream_id, may_resume)
+    def seal(self, *, may_resume: bool = False, needs_replay: bool = False) -> None:
+        message = MarkNonResumable(self._stream_id, may_resume, needs_replay)
         if self.recorder is not None:
             self.recorder.record_seal(message)
         self._add_message(message, is_urgent=True)
@@ -263,6 +265,7 @@ class ForwardedGeneration:
     def finish(
         self, end: bytes, counts: TokenCounts, last_events: bytes = b"", usage: TokenUsage | None = None
     ) -> None:
+        self._meter.record_reply(self)
         output_size = self._close_source()
         if self._error is not None:
             end_with_error(self, self._error)
@@ -289,6 +292,7 @@ class ForwardedGeneration:
         return output_size
 
     def respond(self, status: int, body: bytes) -> None:
+        self._meter.record_reply(self)
         try:
             if self.is_registered:
                 self._owner.handle_end(self)

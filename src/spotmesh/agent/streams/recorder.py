@@ -109,7 +109,9 @@ class Recorder:
         records = b"".join(self._parts + self._recent)
         output = format_chunk(records[offset:]) if offset < len(records) else b""
         attached = Attached(stream_id, output, self._build_transcript(records), self._client_transcript_size)
-        messages: list[StreamMessage] = [MarkNonResumable(stream_id, seal.may_resume) for seal in self._seals]
+        messages: list[StreamMessage] = [
+            msgspec.structs.replace(seal, stream_id=stream_id) for seal in self._seals
+        ]
         if self.prompt_details:
             messages.append(PromptDetails(stream_id, self.prompt_details))
         if self.finish:

@@ -17,6 +17,7 @@ from spotmesh.controller.status.cost import (
 from spotmesh.controller.status.diagnosis import list_reasons, list_traffic_warnings
 from spotmesh.controller.status.rated_figures import list_figure_warnings
 from spotmesh.controller.status.residency import build_resident_statuses
+from spotmesh.controller.status.resumability import list_resume_warnings
 from spotmesh.protocol.slots import SlotRecord
 from spotmesh.protocol.status import FigureGroup, Health, RegionStatus, ServiceStatus
 from spotmesh.providers.base import Machine
@@ -104,6 +105,7 @@ def build_status(
         *_list_warnings(observer, status),
         *list_price_warnings(observer),
         *list_figure_warnings(observer),
+        *list_resume_warnings(observer),
         *list_overflow_warnings(observer),
         *summary.warnings,
     ]

@@ -17,6 +17,7 @@ from spotmesh.router.dispatch.targets import Drawback, Target
 from spotmesh.router.replicas.health import SILENCE_EVACUATION_S, SILENCE_TIMEOUT_S
 from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.scheduling.batch_queue import BatchQueue
+from spotmesh.router.streams.assignment import Mobility
 from spotmesh.router.streams.stream import Stream
 
 
@@ -106,7 +107,10 @@ class Evacuator:
         """
         self._resumer.forgive_stalls(stream)
         has_attempts = stream.failures is None or stream.failures.allows_move(is_optional=cause == "slow")
-        is_movable = stream.is_resumable and not (stream.is_pinned and cause == "slow")
+        must_wait = (
+            stream.mobility is Mobility.AFTER_TIMEOUT and stream.has_first_token and not is_last_attempt
+        )
+        is_movable = stream.is_resumable and not (must_wait or (stream.is_pinned and cause == "slow"))
         if not ((self._resumer.has_budget or is_last_attempt) and has_attempts and is_movable):
             return False
         may_recover = link.health.stalled_s and not (is_stall_lasting(link) or is_last_attempt)
@@ -140,13 +144,21 @@ class Evacuator:
         """Leave once slowness has cost as much as a move at its start would have.
 
         A move costs a cold prefill, and the output that the agent withheld before the slowdown. Later output
-        does not count, or a stream would never leave a replica at half speed.
+        does not count, or a stream would never leave a replica at half speed. But an answer stays if even the
+        rest of its token limit would take less time here than the move discards.
         """
         token_count = stream.request.prompt_token_count + stream.token_count
         health = link.health
         may_be_withheld = stream.is_served or not stream.request.is_streaming
-        withheld_s = max(0.0, link.get_silent_s(stream) - health.slow_s) if may_be_withheld else 0.0
-        return health.accumulated_delay_s > link.load.estimate_prefill_s(token_count) + withheld_s
+        silent_s = link.get_silent_s(stream) if may_be_withheld else 0.0
+        prefill_s, withheld_s = link.load.estimate_prefill_s(token_count), max(0.0, silent_s - health.slow_s)
+        if health.accumulated_delay_s <= prefill_s + withheld_s:
+            return False
+        speed = link.load.relative_speed
+        discarded_s = withheld_s + (silent_s - withheld_s) * speed
+        token_limit = stream.request.max_tokens or self._config.limits.max_tokens
+        max_remaining_s = token_limit / link.load.bounds.tokens_per_s - discarded_s
+        return not withheld_s or max_remaining_s * (1 - speed) > (prefill_s + discarded_s) * speed
 
     def _has_spare_speed(self, link: ReplicaLink) -> bool:
         """A move from a slow replica uses only spare streams and idle prefill, so it displaces no request."""

@@ -51,6 +51,7 @@ from spotmesh.router.replicas.health import LinkHealth
 from spotmesh.router.replicas.load import NO_NOTICE, ReplicaLoad
 from spotmesh.router.scheduling.playout_buffer import PlayoutBuffer
 from spotmesh.router.scheduling.send_queue import SendQueue
+from spotmesh.router.streams.assignment import Mobility
 from spotmesh.router.streams.resumable import ResumableStream
 from spotmesh.router.streams.stream import Send, State, Stream
 from spotmesh.runtime.link import Link
@@ -396,7 +397,7 @@ class ReplicaLink(Link[AgentFrame]):
             stream.reject(message)
         elif isinstance(message, MarkNonResumable):
             if message.may_resume:
-                stream.is_pinned = True
+                stream.mobility = Mobility.AFTER_TIMEOUT if message.needs_replay else Mobility.AFTER_STALL
             else:
                 stream.seal()
         elif isinstance(message, PromptDetails):

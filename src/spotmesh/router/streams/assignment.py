@@ -1,5 +1,6 @@
 """The part of a stream that faces the replicas: which one has it, which it has left, and its transcript."""
 
+import enum
 import time
 from typing import TYPE_CHECKING, Protocol
 
@@ -11,6 +12,16 @@ if TYPE_CHECKING:
     from spotmesh.router.streams.stream import Stream
 
 TRANSCRIPT_BYTES_PER_TOKEN = 8
+
+
+class Mobility(enum.Enum):
+    """When a resumable stream may leave a replica that still has it."""
+
+    FREE = enum.auto()
+    AFTER_STALL = enum.auto()
+    """A resume may fail, so the stream leaves only a replica that has stopped serving it."""
+    AFTER_TIMEOUT = enum.auto()
+    """A resume is a replay, which takes long and often fails. So the stream waits out its stall."""
 
 
 class StreamLink(Protocol):
@@ -39,11 +50,11 @@ class Assignment:
         "handle",
         "is_attach_only",
         "is_awaiting_replica",
-        "is_pinned",
         "is_resume",
         "link",
         "lost_region",
         "lost_replica_count",
+        "mobility",
         "needs_admission",
         "prompt_details",
         "region",
@@ -83,8 +94,11 @@ class Assignment:
         """The transcript's non-empty entries from the current replica."""
         self.stream_id = 0
         self.slot_id = self.region = self.revision = ""
-        self.is_pinned = False
-        """A resume may fail, so the stream leaves only a replica that has stopped serving it."""
+        self.mobility = Mobility.FREE
+
+    @property
+    def is_pinned(self) -> bool:
+        return self.mobility is not Mobility.FREE
 
     @property
     def token_count(self) -> int:

@@ -6,8 +6,8 @@ from spotmesh.agent.answer.continuation import THINKING_OPTIONS
 from spotmesh.agent.answer.deltas import REASONING_LABELS
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import ServerClient
-from spotmesh.agent.http_engine.probe import PREFIX_TOKEN_COUNTS
 from spotmesh.agent.http_engine.probe_requests import PREFIX, QUESTION, build_continued_chat, try_probe
+from spotmesh.agent.http_engine.template_probe import PREFIX_TOKEN_COUNTS
 
 OPENING_TOKEN_COUNT = 3
 """A model may begin its reasoning with a tag and a newline."""

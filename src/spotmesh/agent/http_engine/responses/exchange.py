@@ -118,7 +118,7 @@ class ResponseExchange:
 
     async def _relay_whole_reply(self, on_head: ReplyHook | None) -> None:
         generation, response = self._generation, self._response
-        generation.expect_silence()
+        generation.expect_silence(self._get_token_limit(self._fields))
         self._set_limits(self._fields)
         body = await self._client.fetch_body(PATH, self._fields | self._options, on_head)
         with convert_malformed_reply():
@@ -262,6 +262,8 @@ class ResponseExchange:
             last_block.kind == "text" and self._traits.keeps_trailing_whitespace
         ):
             raise NotResumableError("the chat template would trim the end of the prefix")
+        if self._traits.ends_in_unparsed_reasoning(last_block.text):
+            raise NotResumableError("the chat template would put the reasoning after a closed block")
         if await has_special_token(self._client, " ".join(block.text for block in prefix.blocks)):
             raise NotResumableError("the prefix spells a special token")
         prompt_count = None

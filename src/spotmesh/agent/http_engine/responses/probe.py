@@ -5,8 +5,13 @@ from dataclasses import dataclass, field, replace
 from spotmesh.agent.answer.deltas import JsonObject
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.http_engine.client import ReplyHook, ServerClient
-from spotmesh.agent.http_engine.probe import PREFIX_TOKEN_COUNTS
-from spotmesh.agent.http_engine.probe_requests import NO_THINKING, PREFIX, QUESTION, try_request
+from spotmesh.agent.http_engine.probe_requests import (
+    PREFIX,
+    QUESTION,
+    build_continued_chat,
+    try_probe,
+    try_request,
+)
 from spotmesh.agent.http_engine.responses.blocks import Block, Kind, Text
 from spotmesh.agent.http_engine.responses.continuation import Prefix, build_continuation
 from spotmesh.agent.http_engine.responses.events import (
@@ -19,6 +24,7 @@ from spotmesh.agent.http_engine.responses.events import (
 )
 from spotmesh.agent.http_engine.responses.relay import Shape, convert_malformed_reply, decode_event
 from spotmesh.agent.http_engine.sse import ServerEvent
+from spotmesh.agent.http_engine.template_probe import PREFIX_TOKEN_COUNTS
 
 
 @dataclass
@@ -94,12 +100,12 @@ async def probe_shapes(client: ServerClient, traits: EngineTraits) -> frozenset[
         return frozenset()
     text, reasoning = Block("text", PREFIX, "msg_probe"), Block("reasoning", PREFIX, "rs_probe")
     continued = await _generate(client, [text])
-    added_count = continued.prompt_token_count - plain.prompt_token_count
-    if added_count not in PREFIX_TOKEN_COUNTS:
-        opened = await _generate(client, [], NO_THINKING)
-        filled = await _generate(client, [text], NO_THINKING)
-        added_count = filled.prompt_token_count - opened.prompt_token_count
-    if added_count not in PREFIX_TOKEN_COUNTS or not continued.prompt_token_count:
+    plain_chat = await try_probe(client, {"messages": [QUESTION]})
+    continued_chat = await try_probe(client, build_continued_chat(PREFIX))
+    expected_count = (
+        plain.prompt_token_count + continued_chat.prompt_token_count - plain_chat.prompt_token_count
+    )
+    if continued.prompt_token_count != expected_count:
         return frozenset()
     shapes: set[Shape] = {("text",)}
     if traits.may_strip_whitespace:
