@@ -1,13 +1,25 @@
 import gc
 import os
 
+import pytest
 from hypothesis import HealthCheck, settings
+
+from spotmesh.runtime.credentials import loaded_secrets
+from spotmesh.runtime.loaded_certificate import loaded_certificates
 
 # Property tests are seeded, and their result does not depend on the machine's speed.
 settings.register_profile(
     "deterministic", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("deterministic")
+
+
+@pytest.fixture(autouse=True)
+def forget_loaded_credentials():
+    """A process keeps each token and certificate that it has loaded."""
+    yield
+    loaded_secrets.clear()
+    loaded_certificates.clear()
 
 
 def pytest_addoption(parser):

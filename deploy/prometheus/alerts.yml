@@ -132,7 +132,12 @@ groups:
         annotations:
           summary: "etcd member {{ $labels.instance }} has used 80% of quota_bytes."
       - alert: SpotmeshCertificateExpiring
-        expr: spotmesh_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: |
+          spotmesh_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+          or label_replace(
+            min by (job, region) (spotmesh_controller_replica_certificate_expiry_timestamp_seconds),
+            "file", "A replica certificate", "", ""
+          ) - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.file }} of {{ $labels.instance }} expires within 30 days."
+          summary: "{{ $labels.file }} of {{ or $labels.instance $labels.region }} expires within 30 days."

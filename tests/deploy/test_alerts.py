@@ -38,6 +38,7 @@ HEALTHY_SERIES = {
     "spotmesh_store_database_bytes{}": 70,
     "spotmesh_store_quota_bytes{}": 100,
     "spotmesh_certificate_expiry_timestamp_seconds{}": 31 * 86400,
+    'spotmesh_controller_replica_certificate_expiry_timestamp_seconds{region="east"}': 31 * 86400,
 }
 FAULTS = {
     "SpotmeshRequestsRefused": {"spotmesh_router_refused_total{}": "0+20x300"},
@@ -85,6 +86,12 @@ def test_each_fault_fires_its_alert_and_no_other(alert_name, tmp_path):
 def test_shard_without_a_running_server_is_unavailable_beside_a_healthy_one(tmp_path):
     fault = {'up{role="ledger",shard="1"}': 0}
     assert_firing_alerts(fault, ["SpotmeshLedgerUnavailable", "SpotmeshProcessDown"], tmp_path)
+
+
+@pytest.mark.external
+def test_certificate_of_a_replica_is_covered_without_a_scrape_of_it(tmp_path):
+    fault = {'spotmesh_controller_replica_certificate_expiry_timestamp_seconds{region="east"}': 29 * 86400}
+    assert_firing_alerts(fault, ["SpotmeshCertificateExpiring"], tmp_path)
 
 
 def assert_firing_alerts(fault_series, alert_names, tmp_path):

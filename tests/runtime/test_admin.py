@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import ssl
 import time
 from pathlib import Path
@@ -8,7 +9,9 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from spotmesh.config.base import split_address
 from spotmesh.config.security import SecurityConfig
-from spotmesh.runtime.admin import call_admin, read_chain_expiry_time, read_expiry_times, serve_admin
+from spotmesh.runtime import admin_listener
+from spotmesh.runtime.admin import AdminError, call_admin, serve_admin
+from spotmesh.runtime.certificate_checks import get_chain_expiry_time, list_expiry_times
 from spotmesh.runtime.certificates import create_authority
 from tests.support.etcd import reserve_address
 
@@ -57,4 +60,62 @@ def test_chain_with_a_name_that_is_not_utf8_has_the_expiry_of_its_leaf(tmp_path)
             certificate = ssl.PEM_cert_to_DER_cert(Path(path).read_text())
             assert utf8_string in certificate
             chain.write(ssl.DER_cert_to_PEM_cert(certificate.replace(utf8_string, teletex_string)))
-    assert [read_chain_expiry_time(chain.name)] == read_expiry_times(leaf_file)
+    assert [get_chain_expiry_time(Path(chain.name).read_bytes())] == list_expiry_times(
+        Path(leaf_file).read_bytes()
+    )
+
+
+def create_security(directory, *tokens):
+    (directory / "token").write_text("\n".join(tokens or ["admin-token-for-tests"]))
+    tls = create_authority(directory).issue_node_certificate("node", [])
+    return SecurityConfig("", str(directory / "token"), "", tls)
+
+
+async def test_calls_do_not_depend_on_the_files_after_the_start(tmp_path):
+    security, address = create_security(tmp_path), reserve_address()
+    async with serve_admin(address, security, get_unready_reason=lambda: None, collect_metrics=list):
+        for path in tmp_path.iterdir():
+            path.unlink()
+        assert b"certificate_expiry" in await call_admin(address, security, "/metrics", timeout_s=30)
+
+
+async def test_each_line_of_the_token_file_is_accepted(tmp_path):
+    security = create_security(tmp_path, "first-token-for-tests", "second-token-for-tests")
+    address = reserve_address()
+
+    async def call_with_token(token):
+        (tmp_path / token).write_text(token)
+        caller = SecurityConfig("", str(tmp_path / token), "", security.tls)
+        return await call_admin(address, caller, "/metrics", timeout_s=30)
+
+    async with serve_admin(address, security, get_unready_reason=lambda: None, collect_metrics=list):
+        assert await call_with_token("second-token-for-tests")
+        with pytest.raises(AdminError, match="Send the admin token"):
+            await call_with_token("third-token-for-tests")
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+async def test_idle_connections_without_a_token_give_way_to_new_ones(tmp_path, monkeypatch, has_tls):
+    monkeypatch.setattr(admin_listener, "MAX_ANONYMOUS_CONNECTIONS", 4)
+    security, address = create_security(tmp_path), reserve_address()
+    security = security if has_tls else SecurityConfig("", security.admin_token_file, "")
+    context = ssl._create_unverified_context() if has_tls else None
+    request = b"GET /healthz HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer admin-token-for-tests\r\n\r\n"
+    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(30):
+
+        async def connect(**options):
+            reader, writer = await asyncio.open_connection(*split_address(address), **options)
+            stack.callback(writer.close)
+            return reader, writer
+
+        await stack.enter_async_context(
+            serve_admin(address, security, get_unready_reason=lambda: None, collect_metrics=list)
+        )
+        operator_reader, operator_writer = await connect(ssl=context)
+        operator_writer.write(request)
+        await operator_reader.readuntil(b"alive\n")
+        idle_readers = [(await connect())[0] for _ in range(10)]
+        assert [await reader.read() for reader in idle_readers[:6]] == [b""] * 6
+        assert await call_admin(address, security, "/readyz", timeout_s=30) == b"ready\n"
+        operator_writer.write(request)
+        await operator_reader.readuntil(b"alive\n")

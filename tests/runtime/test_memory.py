@@ -6,8 +6,10 @@ import weakref
 
 import psutil
 import pytest
+from msgspec.structs import astuple
 
 from spotmesh.runtime import memory
+from spotmesh.runtime.certificates import create_authority
 from tests.support.store_members import wait_until
 
 
@@ -36,11 +38,11 @@ async def test_cycle_in_the_oldest_generation_is_collected():
 
 
 THREAD_BURST_SCRIPT = """
-import ctypes, threading, psutil
+import ctypes, sys, threading, psutil
 from spotmesh.config.security import MutualTlsConfig
 from spotmesh.store.etcd import EtcdStore
 
-EtcdStore([], MutualTlsConfig(*["/dev/null"] * 3))
+EtcdStore([], MutualTlsConfig(*sys.argv[1:]))
 bytearray(8_000_000)  # Freeing it raises glibc's mmap threshold.
 barrier, resident_bytes = threading.Barrier(8), psutil.Process().memory_info().rss
 threads = [threading.Thread(target=lambda n: (b"x" * n, barrier.wait()), args=[4_000_000]) for _ in range(8)]
@@ -51,5 +53,6 @@ print(psutil.Process().memory_info().rss - resident_bytes)
 """
 
 
-def test_threads_of_an_etcd_client_keep_no_free_memory():
-    assert int(subprocess.check_output([sys.executable, "-c", THREAD_BURST_SCRIPT])) < 4_000_000
+def test_threads_of_an_etcd_client_keep_no_free_memory(tmp_path):
+    paths = astuple(create_authority(tmp_path).issue_node_certificate("node", []))
+    assert int(subprocess.check_output([sys.executable, "-c", THREAD_BURST_SCRIPT, *paths])) < 4_000_000

@@ -20,7 +20,7 @@ async def test_only_the_childs_peer_sockets_get_a_timeout(caplog, monkeypatch, e
         process = EtcdProcess(
             ["sleep", "60"], shared.fileno(), [listener.getsockname()[1]] if is_peer_port else []
         )
-        await asyncio.sleep(0)
+        await asyncio.sleep(0.01)
         await process.stop(0)
         if "recover slowly" in caplog.text:
             pytest.skip("this machine does not allow pidfd_getfd")

@@ -13,14 +13,17 @@ from spotmesh.agent.probe import Prober
 from spotmesh.agent.progress import SAMPLE_INTERVAL_S
 from spotmesh.agent.replica import Replica
 from spotmesh.agent.streams.generation import ForwardedGeneration
-from spotmesh.config.base import split_address
+from spotmesh.config.base import ConfigError, split_address
 from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.control import HUNG_SPEED, AgentReport, SettingsBackup, SlotDirective
 from spotmesh.protocol.frames import RECONNECT_GRACE_S
 from spotmesh.providers.base import SLOT_CREDENTIAL_VARIABLE, LocalMachine, ReclaimForecast
-from spotmesh.runtime.credentials import load_credentials
+from spotmesh.runtime.certificate_checks import get_first_expiry_times
+from spotmesh.runtime.credentials import load_credentials, load_secrets
 from spotmesh.runtime.link import Link, accept_links, maintain_link
+from spotmesh.runtime.loaded_certificate import load_certificate
 from spotmesh.runtime.log_output import flush_logs
+from spotmesh.runtime.tasks import restart_on_error, start_logged_task
 
 CONFIRMATION_TIMEOUT_S = 45.0
 """Leaves 15 s for the termination, so that no machine runs untracked for 60 s."""
@@ -73,27 +76,36 @@ class Agent:
             tasks = await stack.enter_async_context(asyncio.TaskGroup())
             for controller in self._config.controllers.values():
                 tasks.create_task(
-                    maintain_link(controller.address, credentials, self._create_controller_link)
+                    restart_on_error(
+                        maintain_link, controller.address, credentials, self._create_controller_link
+                    )
                 )
             tasks.create_task(self._await_confirmation())
             tasks.create_task(self._supervise_engine())
             if self._replica.monitored_engine:
-                tasks.create_task(self._watch_work(self._replica.monitored_engine))
-            tasks.create_task(self._await_notice())
-            tasks.create_task(self._replica.watch_memory())
-            tasks.create_task(self._report_periodically())
+                tasks.create_task(restart_on_error(self._watch_work, self._replica.monitored_engine))
+            tasks.create_task(restart_on_error(self._await_notice))
+            tasks.create_task(restart_on_error(self._replica.watch_memory))
+            tasks.create_task(restart_on_error(self._report_periodically))
 
     def _serve_admin(self, address: str) -> contextlib.AbstractAsyncContextManager[None]:
         # Imported here because aiohttp and prometheus_client add about 20 MB to the process.
         from spotmesh.agent.metrics import collect_agent_metrics
         from spotmesh.runtime.admin import serve_admin
 
+        try:
+            admin_tokens = load_secrets(self._config.security.admin_token_file)
+        except ConfigError as error:
+            # A replica must not have the operators' token, so its host may have none.
+            logger.warning("/metrics refuses every request, because the agent has no token: %s", error)
+            admin_tokens = []
         replica = self._replica
         return serve_admin(
             address,
             self._config.security,
             get_unready_reason=lambda: None if replica.state == "ready" else replica.state,
             collect_metrics=lambda: collect_agent_metrics(replica),
+            admin_tokens=admin_tokens,
         )
 
     def _create_controller_link(self) -> ControllerLink:
@@ -122,7 +134,12 @@ class Agent:
             prefill_tokens_per_s=self._config.replica.prefill_tokens_per_s,
             settings_backup=self._settings_backup,
             slot_credential=replica.slot_credential,
+            certificate_expires_at=self._get_certificate_expiry_time(),
         )
+
+    def _get_certificate_expiry_time(self) -> float | None:
+        tls = self._config.security.tls
+        return min(get_first_expiry_times(load_certificate(tls).files).values()) if tls else None
 
     def _report_to_controllers(self) -> None:
         for link in self._controller_links:
@@ -167,7 +184,7 @@ class Agent:
             replica.meter.reset_speed()
             replica.meter.probed_prefill_tokens_per_s = replica.engine.prefill_tokens_per_s
             self._announce_change()
-            ticks = asyncio.create_task(self._run_ticks())
+            ticks = start_logged_task(restart_on_error(self._run_ticks))
             try:
                 logger.error("engine failed: %s", await replica.engine.wait_until_failed())
             finally:

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from spotmesh.agent.answer.errors import EngineError, ReplyTooLargeError, RequestRejectedError
 from spotmesh.agent.engine import CountingEngine
 from spotmesh.protocol.frames import COUNT_TIMEOUT_S, CountTokens, Cut, Response
+from spotmesh.runtime.tasks import start_logged_task
 
 MAX_RUNNING_COUNT = 2
 MAX_QUEUED_COUNT = 128
@@ -28,7 +29,7 @@ class TokenCounter:
         if len(sizes) >= MAX_QUEUED_COUNT or sum(sizes.values()) + len(request.body) > MAX_QUEUED_BYTES:
             send_reply(Cut(request.stream_id, "rejected"))
             return
-        task = asyncio.create_task(self._run_count(request, send_reply))
+        task = start_logged_task(self._run_count(request, send_reply))
         sizes[task] = len(request.body)
         task.add_done_callback(sizes.pop)
 

@@ -1,5 +1,6 @@
 """Builds the command line. Command modules import their dependencies lazily, to keep `--help` fast."""
 
+import os
 import sys
 from importlib import metadata
 from typing import Annotated
@@ -27,6 +28,7 @@ from spotmesh.cli import (
 )
 from spotmesh.cli.exits import USAGE_ERROR_EXIT_CODE, print_error
 from spotmesh.config.base import ConfigError
+from spotmesh.runtime.signals import fork_below_init
 
 MODULES_BY_HELP_PANEL = {
     "Simulate": (demo, cluster, check, simulate, market),
@@ -74,7 +76,16 @@ def create_app() -> typer.Typer:
     return app
 
 
+def open_standard_descriptors() -> None:
+    """A socket would otherwise take the number of a closed one. libuv aborts when it closes such a socket."""
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
+        os.set_inheritable(descriptor, True)
+    os.close(descriptor)
+
+
 def main() -> None:
+    open_standard_descriptors()
+    fork_below_init()
     try:
         create_app()(prog_name="spotmesh")
     except* ConfigError as errors:

@@ -1,10 +1,8 @@
 """What `spotmesh validate` checks beyond the schema, and the plan that it prints."""
 
 import asyncio
-import contextlib
 import math
 import os
-import ssl
 import time
 from collections import Counter
 from datetime import datetime
@@ -16,7 +14,6 @@ from rich.console import Console
 from rich.table import Column, Table
 
 from spotmesh.cli.supply_table import build_supply_table
-from spotmesh.config.base import ConfigError
 from spotmesh.config.router import SIZED_CONVERSATION_STREAMS_PER_WORKER, SIZED_STREAMS_PER_WORKER
 from spotmesh.config.service import FleetConfig, ServiceConfig
 from spotmesh.policy.base import Overflow, Plan, Snapshot
@@ -25,14 +22,9 @@ from spotmesh.policy.factory import create_policy
 from spotmesh.policy.topology import get_configured_price, list_offerings
 from spotmesh.providers.base import load_provider_module
 from spotmesh.router.auth.api_keys import check_geographies, load_api_keys
-from spotmesh.runtime.admin import read_chain_expiry_time
-from spotmesh.runtime.credentials import (
-    INTERNAL_SERVER_NAME,
-    Credentials,
-    create_tls_context,
-    load_credentials,
-    read_secrets,
-)
+from spotmesh.runtime.certificate_checks import check_certificate
+from spotmesh.runtime.credentials import read_secrets
+from spotmesh.runtime.loaded_certificate import read_certificate_files
 
 
 async def _check_provider_options(config: ServiceConfig) -> None:
@@ -40,36 +32,18 @@ async def _check_provider_options(config: ServiceConfig) -> None:
         await load_provider_module(region.provider).create_cloud_provider(config, name).close()
 
 
-def _check_tls_handshake(credentials: Credentials) -> None:
-    """Connect the node's two contexts in memory, which verifies its certificate as its peers will."""
-    if credentials.client_context is None or credentials.server_context is None:
-        return
-    client_input, server_input = ssl.MemoryBIO(), ssl.MemoryBIO()
-    client = credentials.client_context.wrap_bio(
-        client_input, server_input, server_hostname=INTERNAL_SERVER_NAME
-    )
-    server = credentials.server_context.wrap_bio(server_input, client_input, server_side=True)
-    try:
-        # A HelloRetryRequest adds a third round trip.
-        for endpoint in [client, server] * 3:
-            with contextlib.suppress(ssl.SSLWantReadError):
-                endpoint.do_handshake()
-    except ssl.SSLError as error:
-        raise ConfigError(f"peers would refuse security.tls.certificate_file: {error}") from None
-
-
 def _check_client_port_certificates(config: ServiceConfig) -> None:
     """Skip a router whose key_file this user cannot read, because only its own host needs it."""
     for name, router in config.routers.items():
         if router.tls and os.access(router.tls.key_file, os.R_OK):
-            create_tls_context(router.tls, is_server=True)
-            if read_chain_expiry_time(router.tls.certificate_file) < time.time():
-                raise ConfigError(f"routers.{name}.tls.certificate_file has expired")
+            check_certificate(read_certificate_files(router.tls), f"routers.{name}.tls.certificate_file")
 
 
 def check_service(config: ServiceConfig) -> None:
     """Raise ConfigError if a shared secret or a provider's options are unusable. Makes no network call."""
-    _check_tls_handshake(load_credentials(config.security))
+    read_secrets(config.security.cluster_token_file)
+    if config.security.tls:
+        check_certificate(read_certificate_files(config.security.tls), "security.tls.certificate_file")
     _check_client_port_certificates(config)
     read_secrets(config.security.admin_token_file)
     check_geographies(load_api_keys(config.security.api_keys_file).values(), config)

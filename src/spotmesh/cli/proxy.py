@@ -25,7 +25,7 @@ def run_proxy(
     from spotmesh.client.driver import check_router_urls
     from spotmesh.client.proxy import open_proxy
     from spotmesh.runtime.process import run_process
-    from spotmesh.runtime.sockets import explain_listen_error
+    from spotmesh.runtime.sockets import explain_listen_error, list_listen_hosts
 
     try:
         check_router_urls(router_urls)
@@ -42,7 +42,7 @@ def run_proxy(
 
     async def serve_proxy() -> None:
         with explain_listen_error(address):
-            async with open_proxy(address, router_urls, tls):
+            async with open_proxy(address, router_urls, tls, list_listen_hosts(address)):
                 typer.echo(
                     f"Point OpenAI clients at http://{address}/v1, and Anthropic clients at http://{address}"
                 )

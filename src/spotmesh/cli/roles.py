@@ -10,6 +10,7 @@ import typer
 from spotmesh.cli.options import ConfigOption, read_config
 from spotmesh.config.base import ConfigError
 from spotmesh.config.store import EtcdConfig
+from spotmesh.runtime.signals import defer_reload_signal
 
 if TYPE_CHECKING:
     from spotmesh.config.service import ServiceConfig
@@ -37,6 +38,7 @@ def select_name(name: str | None, names: Collection[str], kind: str, option: str
     raise ConfigError(f"{problem}; choose from {', '.join(sorted(names))}")
 
 
+@defer_reload_signal()
 def run_controller(config_file: ConfigOption, name: NameOption = None) -> None:
     """Run a controller, which launches and retires replicas while it is the leader."""
     from spotmesh.controller.service import serve_controller
@@ -46,6 +48,7 @@ def run_controller(config_file: ConfigOption, name: NameOption = None) -> None:
     run_process(partial(serve_controller, config, select_name(name, config.controllers, "controller")))
 
 
+@defer_reload_signal()
 def run_router(config_file: ConfigOption, name: NameOption = None) -> None:
     """Run a router, which serves the OpenAI API to clients."""
     from spotmesh.router.process.supervisor import serve_router
@@ -55,6 +58,7 @@ def run_router(config_file: ConfigOption, name: NameOption = None) -> None:
     run_process(partial(serve_router, config, select_name(name, config.routers, "router")))
 
 
+@defer_reload_signal()
 def run_ledger(config_file: ConfigOption, name: NameOption = None) -> None:
     """Run a ledger server, which lets each request ID complete at most once."""
     from spotmesh.ledger.server import serve_ledger
@@ -65,6 +69,7 @@ def run_ledger(config_file: ConfigOption, name: NameOption = None) -> None:
     run_process(partial(serve_ledger, config, select_name(name, names, "ledger server")))
 
 
+@defer_reload_signal()
 def run_store(config_file: ConfigOption, name: NameOption = None) -> None:
     """Run and supervise one etcd member."""
     from spotmesh.runtime.process import run_process
@@ -88,6 +93,7 @@ async def serve_replica(config: "ServiceConfig", region: str) -> None:
     await serve_agent(config, machine, engine)
 
 
+@defer_reload_signal()
 def run_agent(config_file: ConfigOption, region: RegionOption = None) -> None:
     """Run a replica's agent in front of an OpenAI-compatible server."""
     from spotmesh.runtime.process import run_process
@@ -96,6 +102,7 @@ def run_agent(config_file: ConfigOption, region: RegionOption = None) -> None:
     run_process(partial(serve_replica, config, select_name(region, config.regions, "region", "--region")))
 
 
+@defer_reload_signal()
 def run_overflow_agent(config_file: ConfigOption, name: NameOption = None) -> None:
     """Run an overflow agent, which passes the requests that the fleet lacks room for to a hosted endpoint."""
     from spotmesh.agent.overflow.service import serve_overflow_agent

@@ -78,9 +78,9 @@ async def _copy_body(upstream: httpx2.Response, response: web.StreamResponse, en
 
 @contextlib.asynccontextmanager
 async def open_proxy(
-    address: str, router_urls: Sequence[str], tls: ssl.SSLContext | None = None
+    address: str, router_urls: Sequence[str], tls: ssl.SSLContext | None = None, hosts: Sequence[str] = ()
 ) -> AsyncIterator[None]:
-    """The proxy holds no API key. It forwards each client's own."""
+    """The proxy holds no API key. It forwards each client's own. hosts replace the host of address."""
     limits = httpx2.Limits(max_connections=None)
     connections = httpx2.AsyncHTTPTransport(verify=tls or True, limits=limits)
     async with AsyncResumingTransport(router_urls, transport=connections) as transport:
@@ -89,7 +89,9 @@ async def open_proxy(
         runner = web.AppRunner(application, access_log=None, handler_cancellation=True, auto_decompress=False)
         await runner.setup()
         try:
-            await web.TCPSite(runner, *split_address(address)).start()
+            host, port = split_address(address)
+            for each in hosts or [host]:
+                await web.TCPSite(runner, each, port).start()
             yield
         finally:
             await runner.cleanup()

@@ -15,7 +15,7 @@ from spotmesh.controller.admin.api import create_routes
 from spotmesh.controller.admin.client import fetch_controller_statuses
 from spotmesh.controller.admin.cloud_time import create_cloud_time_route
 from spotmesh.controller.admin.configuration import create_configuration_routes
-from spotmesh.controller.admin.metrics import collect_metrics
+from spotmesh.controller.admin.metrics import build_replica_expiry_metric, collect_metrics
 from spotmesh.controller.admin.status_merger import StatusMerger
 from spotmesh.controller.dashboard.routes import get_routes as get_dashboard_routes
 from spotmesh.controller.leader.leadership import Candidate
@@ -27,9 +27,10 @@ from spotmesh.controller.status.history import StatusHistory
 from spotmesh.protocol.status import ServiceStatus
 from spotmesh.runtime.acceptor import accept_in_batches
 from spotmesh.runtime.admin import serve_admin
-from spotmesh.runtime.credentials import load_credentials, read_secrets
+from spotmesh.runtime.credentials import load_credentials, load_secrets
 from spotmesh.runtime.link import accept_links
 from spotmesh.runtime.memory import collect_cycles
+from spotmesh.runtime.tasks import restart_on_error
 from spotmesh.store.applied_config import ConfigFollower
 from spotmesh.store.factory import open_store
 
@@ -45,7 +46,7 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
     if name not in config.controllers:
         raise ConfigError(f"no controller is named {name!r}; choose from {', '.join(config.controllers)}")
     credentials = load_credentials(config.security)
-    admin_token = read_secrets(config.security.admin_token_file)[0]
+    admin_token = load_secrets(config.security.admin_token_file)[0]
     async with contextlib.AsyncExitStack() as stack:
         store = open_store(config.control_store, config.security)
         stack.push_async_callback(store.close)
@@ -84,9 +85,15 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
                 config.controllers[name].admin_address,
                 config.security,
                 get_unready_reason=get_unready_reason,
-                collect_metrics=lambda: collect_metrics(
-                    merger.get_own_view(), merger.last_health, candidate.counters, observer.mirror.is_current
-                ),
+                collect_metrics=lambda: [
+                    *collect_metrics(
+                        merger.get_own_view(),
+                        merger.last_health,
+                        candidate.counters,
+                        observer.mirror.is_current,
+                    ),
+                    build_replica_expiry_metric(observer.registry.agents.values(), observer.get_time()),
+                ],
                 routes=[
                     *create_routes(observer, store, merger, history),
                     *create_configuration_routes(follower, reconfigurer.check_config),
@@ -98,7 +105,9 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(observer.run())
             tasks.create_task(reconfigurer.run_candidate())
-            tasks.create_task(follower.run())
-            tasks.create_task(collect_cycles())
-            tasks.create_task(history.sample_periodically(observer, merger.fetch_status))
-            tasks.create_task(history.store_periodically(store, lambda: candidate.summary is not None))
+            tasks.create_task(restart_on_error(follower.run))
+            tasks.create_task(restart_on_error(collect_cycles))
+            tasks.create_task(restart_on_error(history.sample_periodically, observer, merger.fetch_status))
+            tasks.create_task(
+                restart_on_error(history.store_periodically, store, lambda: candidate.summary is not None)
+            )

@@ -1,6 +1,5 @@
 """The ledger process."""
 
-import asyncio
 import contextlib
 import functools
 from collections.abc import Callable
@@ -28,6 +27,7 @@ from spotmesh.runtime.admin import serve_admin
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import accept_links
 from spotmesh.runtime.memory import collect_cycles
+from spotmesh.runtime.tasks import restart_on_error, start_logged_task
 from spotmesh.store.base import Store
 from spotmesh.store.factory import open_store
 from spotmesh.store.reopening import ReopeningStore
@@ -115,8 +115,8 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
         stack.push_async_callback(witness.flush)
         listener = await accept_links(shard.servers[name].address, credentials, service.create_session)
         stack.callback(listener.close)
-        for coroutine in (collect_cycles(), witness.run(), disks.run(log), cloud_clock.run()):
-            stack.callback(asyncio.create_task(coroutine).cancel)
+        for run in (collect_cycles, witness.run, functools.partial(disks.run, log), cloud_clock.run):
+            stack.callback(start_logged_task(restart_on_error(run)).cancel)
         try:
             rank = list(shard.servers).index(name)
             await service.run(Importer(stores, log, rank, cold_start.update_import) if shard_index else None)

@@ -39,6 +39,7 @@ from spotmesh.protocol.ledger import (
     ClockState,
     ServerState,
 )
+from spotmesh.runtime.tasks import run_essential_tasks
 from spotmesh.store.base import Store, StoreUnavailableError
 
 POLL_INTERVAL_S = 0.15
@@ -108,41 +109,42 @@ class LedgerService:
 
     async def run(self, importer: Importer | None) -> None:
         """Serve until cancelled, once importer has finished."""
-        tasks = [
-            asyncio.create_task(self._monitor_state()),
-            asyncio.create_task(self._cold_start.run()),
-            asyncio.create_task(self._ownership.run(self._has_work.set)),
-            asyncio.create_task(self.forwarder.run(self._should_forward, self._reply_throttle.schedule)),
-            asyncio.create_task(self._forwarded.run(self._should_accept_forwarded, self._has_work.set)),
-            asyncio.create_task(self.handover.run(self._can_take_over, self._has_work.set)),
-        ]
-        try:
-            if importer:
+        async with run_essential_tasks(
+            self._monitor_state(),
+            self._cold_start.run(),
+            self._ownership.run(self._has_work.set),
+            self.forwarder.run(self._should_forward, self._reply_throttle.schedule),
+            self._forwarded.run(self._should_accept_forwarded, self._has_work.set),
+            self.handover.run(self._can_take_over, self._has_work.set),
+        ):
+            try:
+                await self._run_store_steps(importer)
+            finally:
+                for session in list(self.sessions):
+                    session.close()
+
+    async def _run_store_steps(self, importer: Importer | None) -> None:
+        if importer:
+            await self._import_log(importer)
+        while True:
+            if importer and self._needs_import():
                 await self._import_log(importer)
-            while True:
-                if importer and self._needs_import():
-                    await self._import_log(importer)
-                start_time = time.monotonic()
-                self._has_work.clear()
-                is_success = await self._run_store_step()
-                self._update_state()
-                self.attempts.drop_stored_confirmations()
-                self.attempts.renew_admitted_ids()
-                self._reply_throttle.interval_s = CLAIM_REPLY_SHARE * self.status.request_interval_ms / 1000
-                self._reply_throttle.run_now()
-                interval_s = FULL_STORE_RETRY_INTERVAL_S if self.health.is_full else APPEND_INTERVAL_S
-                # Even a sleep of 0 s lasts a loop iteration, in which a busy server reads every link.
-                if (delay_s := start_time + interval_s - time.monotonic()) > 0:
-                    await asyncio.sleep(delay_s)
-                if is_success and not self._has_pending_write():
-                    with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout(POLL_INTERVAL_S):
-                            await self._has_work.wait()
-        finally:
-            for task in tasks:
-                task.cancel()
-            for session in list(self.sessions):
-                session.close()
+            start_time = time.monotonic()
+            self._has_work.clear()
+            is_success = await self._run_store_step()
+            self._update_state()
+            self.attempts.drop_stored_confirmations()
+            self.attempts.renew_admitted_ids()
+            self._reply_throttle.interval_s = CLAIM_REPLY_SHARE * self.status.request_interval_ms / 1000
+            self._reply_throttle.run_now()
+            interval_s = FULL_STORE_RETRY_INTERVAL_S if self.health.is_full else APPEND_INTERVAL_S
+            # Even a sleep of 0 s lasts a loop iteration, in which a busy server reads every link.
+            if (delay_s := start_time + interval_s - time.monotonic()) > 0:
+                await asyncio.sleep(delay_s)
+            if is_success and not self._has_pending_write():
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(POLL_INTERVAL_S):
+                        await self._has_work.wait()
 
     def _needs_import(self) -> bool:
         is_staged = self._ownership.state is OwnershipState.STAGED

@@ -65,6 +65,8 @@ class AgentReport(msgspec.Struct, frozen=True, tag=True):
     """Both as rated_streams."""
     unresumable_endpoints: list[str] = []
     """Those on which the engine can neither continue nor replay an ordinary sampled stream."""
+    certificate_expires_at: float | None = None
+    """The first expiry in the agent's certificate_file and ca_file."""
 
 
 class RevisionCounts(msgspec.Struct):
@@ -128,6 +130,8 @@ class DemandReport(msgspec.Struct, frozen=True, tag=True):
     """Differs between the processes that share router_name while one replaces the other."""
     is_directory_current: bool = True
     """False while the router gets the slot records from neither the store nor a controller."""
+    worker_error: str | None = None
+    """Why a worker cannot start."""
     certificate_error: str | None = None
     """Why clients that verify the router cannot connect. Others still may, so the router stays ready."""
     warnings: list[str] = []

@@ -48,7 +48,7 @@ def build_router_status(region: str, windows: Sequence[TrafficWindow]) -> Router
     if not windows:
         return RouterStatus(region=region, state="silent")
     report = min((window.reports[-1] for window in windows), key=lambda item: bool(item.unready_reason))
-    reason = report.unready_reason or report.certificate_error
+    reason = report.worker_error or report.unready_reason or report.certificate_error
     return RouterStatus(
         region=report.region,
         state="unready" if reason else "ready",

@@ -19,6 +19,7 @@ from spotmesh.protocol.replicas import ReplicaEntry as ReplicaEntry
 from spotmesh.protocol.settings import SETTINGS_KEY, SETTINGS_PATH, merge_settings
 from spotmesh.protocol.slots import SLOT_PREFIX, decode_slot
 from spotmesh.protocol.status import OperatorSettings
+from spotmesh.runtime.tasks import restart_on_error
 from spotmesh.store.base import Store, StoreUnavailableError, get_prefix_end, read_value
 
 RETRY_INTERVAL_S = 0.5
@@ -98,12 +99,13 @@ class Directory:
         return msgspec.structs.replace(self._create_update(), added=list(self.entries.values()))
 
     async def follow_store(self) -> None:
-        # No error may reach the TaskGroup: one that coincides with a cancellation would replace it.
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._retry_slots())
-            tasks.create_task(self._follow_value(GEOGRAPHY_DEMAND_KEY, self._set_demand))
-            tasks.create_task(self._follow_value(OVERFLOW_SHARE_KEY, self._set_overflow_share))
-            tasks.create_task(self._follow_value(SETTINGS_KEY, self._merge_settings))
+            tasks.create_task(restart_on_error(self._retry_slots))
+            tasks.create_task(restart_on_error(self._follow_value, GEOGRAPHY_DEMAND_KEY, self._set_demand))
+            tasks.create_task(
+                restart_on_error(self._follow_value, OVERFLOW_SHARE_KEY, self._set_overflow_share)
+            )
+            tasks.create_task(restart_on_error(self._follow_value, SETTINGS_KEY, self._merge_settings))
 
     async def follow_peers(self, admin_addresses: Sequence[str], security: SecurityConfig) -> None:
         """Until the store's first answer, copy the entries of all peers, since any one may be stale."""
@@ -143,6 +145,7 @@ class Directory:
             except StoreUnavailableError as error:
                 if self.is_current:
                     logger.warning("serving from the known replicas; the control store failed: %s", error)
+            finally:
                 self.is_current = False
             await asyncio.sleep(RETRY_INTERVAL_S)
 

@@ -13,6 +13,7 @@ from typing import Any
 
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import Link, prepare_link
+from spotmesh.runtime.tasks import start_logged_task
 
 MAX_ACCEPTS_PER_ITERATION = 4
 """With 16, the TLS handshakes delayed the wave's remaining launches by 3 s."""
@@ -37,7 +38,7 @@ def accept_in_batches(
         # An empty queue ends the batch. The server itself handles any other error.
         with contextlib.suppress(OSError):
             for _ in range(MAX_ACCEPTS_PER_ITERATION):
-                handshakes.add(task := loop.create_task(open_accepted_link(listener.accept()[0])))
+                handshakes.add(task := start_logged_task(open_accepted_link(listener.accept()[0])))
                 task.add_done_callback(handshakes.discard)
 
     with contextlib.ExitStack() as stack:

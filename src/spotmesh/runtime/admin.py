@@ -3,11 +3,11 @@
 import base64
 import contextlib
 import errno
+import functools
 import hmac
-from collections.abc import AsyncIterator, Callable, Iterable
-from functools import partial
-from pathlib import Path
-from typing import TYPE_CHECKING, Any
+import ssl
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from typing import Any
 
 import aiohttp
 from aiohttp import web
@@ -15,27 +15,25 @@ from aiohttp.typedefs import Handler
 from prometheus_client import (
     CONTENT_TYPE_LATEST,
     CollectorRegistry,
-    Gauge,
     Metric,
     ProcessCollector,
     generate_latest,
 )
+from prometheus_client.core import GaugeMetricFamily
 
-from spotmesh.config.base import split_address
-from spotmesh.config.security import CertificateConfig, MutualTlsConfig, SecurityConfig
+from spotmesh.config.security import CertificateConfig, SecurityConfig
+from spotmesh.runtime.admin_listener import AdminListener
+from spotmesh.runtime.certificate_checks import get_first_expiry_times
 from spotmesh.runtime.credentials import (
     STORE_ACCESS_NAME,
     create_tls_context,
     derive_metrics_token,
-    read_secrets,
+    load_secrets,
 )
-from spotmesh.runtime.reload import register_reloader
+from spotmesh.runtime.loaded_certificate import CertificateFiles, load_certificate
 from spotmesh.runtime.resolver import HostResolver
 from spotmesh.runtime.server_log import install_server_log_filter
 from spotmesh.runtime.sockets import explain_listen_error
-
-if TYPE_CHECKING:
-    from cryptography import x509
 
 PROBE_PATHS = ("/healthz", "/readyz")
 
@@ -71,47 +69,15 @@ def _extract_token(request: web.Request) -> bytes:
     return b""
 
 
-def _read_certificates(certificate_file: str) -> "list[x509.Certificate]":
-    # cryptography adds about 10 MB, which a process without TLS does not need.
-    from cryptography import x509
-
-    return x509.load_pem_x509_certificates(Path(certificate_file).read_bytes())
-
-
-def read_expiry_times(certificate_file: str) -> list[float]:
-    """Return a timestamp for each certificate in the file."""
-    return [item.not_valid_after_utc.timestamp() for item in _read_certificates(certificate_file)]
-
-
-def read_chain_expiry_time(certificate_file: str) -> float:
-    """Return when the leaf expires, or the last intermediate certificate of its issuer if that is earlier.
-
-    A client may not need those above the issuer, such as a cross-certificate of a root that it trusts.
-    """
-    leaf, *others = _read_certificates(certificate_file)
-    issuers = []
-    for item in others:
-        # cryptography cannot parse some names that OpenSSL accepts, such as a TeletexString in Latin-1.
-        with contextlib.suppress(ValueError):
-            issuers += [item] * (item.subject == leaf.issuer != item.issuer)
-    issuer_expiry = max(item.not_valid_after_utc for item in issuers or [leaf])
-    return min(leaf.not_valid_after_utc, issuer_expiry).timestamp()
-
-
-def _set_expiry_times(gauge: Gauge, certificate: CertificateConfig) -> None:
-    """Files that the TLS contexts reject leave the gauge as it is, like those contexts."""
-    create_tls_context(certificate, is_server=True, reloads=False)
-    authority_files = [certificate.ca_file] if isinstance(certificate, MutualTlsConfig) else []
-    for file in (certificate.certificate_file, *authority_files):
-        gauge.labels(file).set(min(read_expiry_times(file)))
-
-
-def _register_certificate_expiry(registry: CollectorRegistry, certificates: list[CertificateConfig]) -> None:
+def _collect_certificate_expiry(certificates: list[CertificateConfig]) -> Iterable[Metric]:
     name = "spotmesh_certificate_expiry_timestamp_seconds"
-    gauge = Gauge(name, "When a certificate that this process loaded expires.", ["file"], registry=registry)
+    gauge = GaugeMetricFamily(name, "When a certificate that this process loaded expires.", labels=["file"])
+    expiry_times: dict[str, float] = {}
     for certificate in certificates:
-        _set_expiry_times(gauge, certificate)
-        register_reloader(gauge, partial(_set_expiry_times, certificate=certificate))
+        expiry_times |= get_first_expiry_times(load_certificate(certificate).files)
+    for path, expiry_time in expiry_times.items():
+        gauge.add_metric([path], expiry_time)
+    return [gauge]
 
 
 @contextlib.asynccontextmanager
@@ -124,23 +90,27 @@ async def serve_admin(
     routes: Iterable[web.AbstractRouteDef] = (),
     reuse_port: bool = False,
     client_port_tls: CertificateConfig | None = None,
+    admin_tokens: Sequence[str] | None = None,
 ) -> AsyncIterator[None]:
-    """Serve /healthz, /readyz, /metrics and routes. All but the two probes require the admin token.
+    """Serve /healthz, /readyz, /metrics and routes. All but the two probes require one of admin_tokens.
 
-    /metrics also accepts the metrics token. It includes the expiry of the certificates in security.tls and
-    client_port_tls.
+    Those default to the lines of admin_token_file. /metrics also accepts their metrics tokens. It includes
+    the expiry of the certificates in security.tls and client_port_tls.
     """
-    admin_token = read_secrets(security.admin_token_file)[0]
-    metrics_token = derive_metrics_token(admin_token)
+    if admin_tokens is None:
+        admin_tokens = load_secrets(security.admin_token_file)
+    metrics_tokens = [*admin_tokens, *map(derive_metrics_token, admin_tokens)]
     registry = CollectorRegistry()
     registry.register(_FunctionCollector(collect_metrics))
     ProcessCollector(registry=registry)
 
     @web.middleware
     async def require_token(request: web.Request, handler: Handler) -> web.StreamResponse:
-        tokens = [admin_token, metrics_token] if request.path == "/metrics" else [admin_token]
+        tokens = metrics_tokens if request.path == "/metrics" else admin_tokens
         is_authorized = any(hmac.compare_digest(_extract_token(request), token.encode()) for token in tokens)
-        if request.path not in PROBE_PATHS and not is_authorized:
+        if is_authorized:
+            listener.exempt_connection(request.protocol)
+        elif request.path not in PROBE_PATHS:
             raise web.HTTPUnauthorized(
                 headers={"WWW-Authenticate": 'Basic realm="spotmesh"'},
                 text="Send the admin token as a bearer token, or as the password of any user.\n",
@@ -169,18 +139,19 @@ async def serve_admin(
     context = None
     if security.tls:
         # Browsers and probes have no client certificate, so the token authenticates the client.
-        certificate = CertificateConfig(security.tls.certificate_file, security.tls.key_file)
-        context = create_tls_context(certificate, is_server=True)
+        context = create_tls_context(security.tls, is_server=True, verifies_peer=False)
+    listener = AdminListener(context)
     if certificates := list(filter(None, (client_port_tls, security.tls))):
-        _register_certificate_expiry(registry, certificates)
+        registry.register(_FunctionCollector(lambda: _collect_certificate_expiry(certificates)))
     install_server_log_filter()
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
     await runner.setup()
     try:
-        site = web.TCPSite(runner, *split_address(address), ssl_context=context, reuse_port=reuse_port)
-        with explain_listen_error(address):
-            await site.start()
-        yield
+        assert runner.server is not None
+        with contextlib.ExitStack() as stack:
+            with explain_listen_error(address):
+                stack.enter_context(listener.listen(address, runner.server, reuse_port=reuse_port))
+            yield
     finally:
         await runner.cleanup()
 
@@ -189,16 +160,21 @@ def get_admin_url(address: str, security: SecurityConfig) -> str:
     return f"{'https' if security.tls else 'http'}://{address}"
 
 
+@functools.lru_cache(maxsize=1)
+def _get_client_context(files: CertificateFiles) -> ssl.SSLContext:
+    return files.create_context(is_server=False)
+
+
 @contextlib.asynccontextmanager
 async def _open_session(
     address: str, security: SecurityConfig, timeout_s: float
 ) -> AsyncIterator[aiohttp.ClientSession]:
     """Raise AdminError if the endpoint is unreachable."""
-    context = create_tls_context(security.tls, is_server=False) if security.tls else True
+    context = _get_client_context(load_certificate(security.tls).files) if security.tls else True
     try:
         async with aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(resolver=HostResolver(), force_close=True, ssl=context),
-            headers={"Authorization": f"Bearer {read_secrets(security.admin_token_file)[0]}"},
+            headers={"Authorization": f"Bearer {load_secrets(security.admin_token_file)[0]}"},
             timeout=aiohttp.ClientTimeout(total=timeout_s),
         ) as session:
             yield session

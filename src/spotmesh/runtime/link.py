@@ -22,7 +22,7 @@ from spotmesh.runtime.buffers import SharedBufferProtocol
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, STORE_ACCESS_NAME, Credentials
 from spotmesh.runtime.lookups import resolve_host
 from spotmesh.runtime.shared_timer import SharedTimer
-from spotmesh.runtime.sockets import disable_pacing, explain_listen_error
+from spotmesh.runtime.sockets import disable_pacing, explain_listen_error, list_listen_hosts
 
 PROTOCOL_VERSION = 2
 """Raise it with each change of messages that a peer of the previous release would misread."""
@@ -258,12 +258,11 @@ async def accept_links(
     address: str, credentials: Credentials, create_link: Callable[[], Link[Any]]
 ) -> asyncio.Server:
     require_tls_outside_loopback(address, credentials)
-    host, port = split_address(address)
     with explain_listen_error(address):
         return await asyncio.get_running_loop().create_server(
             lambda: prepare_link(create_link(), credentials, is_dialer=False),
-            host,
-            port,
+            list_listen_hosts(address),
+            split_address(address)[1],
             ssl=credentials.server_context,
             backlog=ACCEPT_QUEUE_LENGTH,
         )

@@ -16,6 +16,7 @@ from spotmesh.runtime.log_output import replace_standard_error
 from spotmesh.runtime.memory import release_free_pages
 from spotmesh.runtime.reload import reload_certificates
 from spotmesh.runtime.server_log import install_server_log_filter
+from spotmesh.runtime.tasks import restart_on_error, start_logged_task
 
 LoopFactory = Callable[[], asyncio.AbstractEventLoop]
 _STANDARD_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
@@ -39,11 +40,13 @@ class JsonFormatter(logging.Formatter):
 
 
 def run_process(
-    serve: Callable[[], Coroutine[Any, Any, None]], loop_factory: LoopFactory = uvloop.new_event_loop
+    serve: Callable[[], Coroutine[Any, Any, None]],
+    loop_factory: LoopFactory = uvloop.new_event_loop,
+    reload: Callable[[], None] = reload_certificates,
 ) -> None:
     """Run serve() until it returns. SIGTERM and SIGINT cancel it; it shuts down in its `finally` blocks.
 
-    SIGHUP reloads the certificates.
+    SIGHUP calls reload().
     """
     replace_standard_error()
     handler = logging.StreamHandler()
@@ -56,7 +59,7 @@ def run_process(
 
     async def serve_until_signal() -> None:
         task = asyncio.create_task(serve())
-        releaser = asyncio.create_task(release_free_pages())
+        releaser = start_logged_task(restart_on_error(release_free_pages))
         is_stopping = False
 
         def cancel_once() -> None:
@@ -69,7 +72,8 @@ def run_process(
 
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, cancel_once)
-        asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_certificates)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGHUP})
         with contextlib.suppress(asyncio.CancelledError):
             await task
         releaser.cancel()

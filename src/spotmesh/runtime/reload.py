@@ -1,32 +1,26 @@
 """What a process reads again on SIGHUP."""
 
 import logging
-from collections.abc import Callable
-from typing import Any, TypeVar
-from weakref import WeakKeyDictionary
 
-from spotmesh.config.base import ConfigError
-
-Owner = TypeVar("Owner")
-
-_reloaders: WeakKeyDictionary[Any, list[Callable[[Any], object]]] = WeakKeyDictionary()
+from spotmesh.runtime.certificate_checks import check_replacement
+from spotmesh.runtime.loaded_certificate import loaded_certificates, read_certificate_files
 
 logger = logging.getLogger(__name__)
 
 
-def register_reloader(owner: Owner, reload: Callable[[Owner], object]) -> None:
-    """Call reload(owner) on each SIGHUP while owner exists. It raises only if it has changed nothing."""
-    _reloaders.setdefault(owner, []).append(reload)
-
-
-def reload_certificates() -> None:
-    errors = set()
-    for owner, reload in [(owner, each) for owner, reloads in _reloaders.items() for each in reloads]:
+def reload_certificates(trigger: str = "SIGHUP") -> None:
+    """Replace each loaded certificate whose files on the disk pass the checks."""
+    errors = []
+    for loaded in list(loaded_certificates.values()):
         try:
-            reload(owner)
-        except (ConfigError, OSError, ValueError) as error:
-            errors.add(str(error))
-    for message in sorted(errors):
-        logger.error("SIGHUP: keeping the earlier certificate: %s", message)
+            files = read_certificate_files(loaded.config)
+            check_replacement(loaded, files)
+        # cryptography raises several exception types without a common base for a malformed certificate.
+        except Exception as error:
+            errors.append(f"keeping the earlier certificate: {error}")
+        else:
+            errors += [f"{files.paths[0]} did not reach {error}" for error in loaded.replace_files(files)]
+    for message in errors:
+        logger.error("%s: %s", trigger, message)
     if not errors:
-        logger.info("SIGHUP: reloaded all certificates")
+        logger.info("%s: reloaded all certificates", trigger)

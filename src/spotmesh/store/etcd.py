@@ -11,6 +11,7 @@ import functools
 import math
 import secrets
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any
 
@@ -18,8 +19,9 @@ import grpc
 from aetcd import rpc
 
 from spotmesh.config.security import MutualTlsConfig
+from spotmesh.runtime.loaded_certificate import load_certificate
 from spotmesh.runtime.memory import limit_malloc_arenas
-from spotmesh.runtime.reload import register_reloader
+from spotmesh.runtime.tasks import restart_on_error, start_logged_task
 from spotmesh.store.base import (
     Change,
     Compare,
@@ -33,13 +35,7 @@ from spotmesh.store.base import (
     get_delete_end,
     validate_transaction,
 )
-from spotmesh.store.etcd_endpoint import (
-    Endpoint,
-    Route,
-    find_route,
-    load_channel_credentials,
-    reload_channel_credentials,
-)
+from spotmesh.store.etcd_endpoint import Endpoint, Route, find_route, load_channel_credentials
 from spotmesh.store.member.messages import TERMS_PER_GENERATION
 
 CALL_TIMEOUT_S = 4.0
@@ -54,6 +50,8 @@ ROUTE_IDLE_TIMEOUT_S = 2.0
 FOLLOWER_ROUTE_TTL_S = 5.0
 WATCH_PING_INTERVAL_S = 0.5
 WATCH_TIMEOUT_S = 4.0
+RETIREMENT_DELAY_S = PAGE_TIMEOUT_S + CALL_TIMEOUT_S
+"""Outlasts a route search and the calls that began before a reload."""
 
 _NO_SPACE_MESSAGE = "database space exceeded"
 _REQUIRE_LEADER = (("hasleader", "true"),)
@@ -99,15 +97,16 @@ class EtcdStore:
         self._burst_bytes = burst_bytes
         self._warm_up_tasks: list[asyncio.Task[None]] = []
         self._addresses = addresses
-        self._credentials = load_channel_credentials(tls)
+        self._tls = tls
         self._route: Route | None = None
         self._route_expires_at = 0.0
         self._trusted_term: int | None = None
         """The last route's term, unless a call has been slow since."""
         self._route_search: asyncio.Task[Route | None] | None = None
         self._is_closed = False
-        self._retired_endpoints: list[Endpoint] = []
-        register_reloader(self, functools.partial(EtcdStore._reload_certificate, tls=tls))
+        self._retirements: dict[Endpoint, asyncio.Task[None]] = {}
+        self._watch_counts = Counter[Endpoint]()
+        load_certificate(tls).register_reloader(self, EtcdStore._retire_endpoints)
 
     async def read_range(self, start_key: str, end_key: str, limit: int = 0) -> RangeResult:
         request = rpc.RangeRequest(key=_encode_start_key(start_key), range_end=end_key.encode())
@@ -152,6 +151,7 @@ class EtcdStore:
             start_revision=max(after_revision, 1),
         )
         stream = route.endpoint.watch.Watch(metadata=_REQUIRE_LEADER)
+        self._watch_counts[route.endpoint] += 1
         try:
             response = await self._read_watch(route, stream, rpc.WatchRequest(create_request=request))
             if response.header.revision < after_revision:
@@ -164,6 +164,7 @@ class EtcdStore:
             reason = response.cancel_reason or f"compacted up to revision {response.compact_revision}"
             raise WatchInterruptedError(f"{route.endpoint.address} canceled the watch: {reason}")
         finally:
+            self._watch_counts -= Counter([route.endpoint])
             stream.cancel()
 
     async def grant_lease(self, ttl_s: float) -> int:
@@ -195,26 +196,36 @@ class EtcdStore:
     async def close(self) -> None:
         self._is_closed = True
         if self._route_search is not None:
-            for task in self._warm_up_tasks:
+            endpoints = [*self._retirements, *vars(self).get("_endpoints", ())]
+            tasks = [*self._warm_up_tasks, *self._retirements.values()]
+            for task in tasks:
                 task.cancel()
-            await asyncio.wait([self._route_search, *self._warm_up_tasks])
-            endpoints = [*self._retired_endpoints, *vars(self).get("_endpoints", ())]
+            await asyncio.wait([self._route_search, *tasks])
             await asyncio.gather(*(endpoint.channel.close() for endpoint in endpoints))
 
-    def _reload_certificate(self, tls: MutualTlsConfig) -> None:
-        """A channel's certificate is fixed. Open calls and watches stay on the old ones, until close()."""
-        self._credentials = reload_channel_credentials(tls)
+    def _retire_endpoints(self) -> None:
+        """A channel's certificate is fixed. Open calls and watches stay on the old channels."""
         for task in self._warm_up_tasks:
             task.cancel()
-        self._retired_endpoints += vars(self).pop("_endpoints", ())
+        for endpoint in vars(self).pop("_endpoints", ()):
+            self._retirements[endpoint] = start_logged_task(self._close_when_idle(endpoint))
         self._route = None
+
+    async def _close_when_idle(self, endpoint: Endpoint) -> None:
+        """An open channel whose certificate is refused would dial again four times a second."""
+        await asyncio.sleep(RETIREMENT_DELAY_S)
+        while self._watch_counts[endpoint]:
+            await asyncio.sleep(RETIREMENT_DELAY_S)
+        await endpoint.channel.close()
+        del self._retirements[endpoint]
 
     @functools.cached_property
     def _endpoints(self) -> list[Endpoint]:
-        endpoints = [Endpoint(address, self._credentials) for address in self._addresses]
+        endpoints = [Endpoint(address, load_channel_credentials(self._tls)) for address in self._addresses]
         if self._burst_bytes:
             self._warm_up_tasks = [
-                asyncio.create_task(endpoint.keep_window_open(self._burst_bytes)) for endpoint in endpoints
+                start_logged_task(restart_on_error(endpoint.keep_window_open, self._burst_bytes))
+                for endpoint in endpoints
             ]
         return endpoints
 
@@ -231,7 +242,9 @@ class EtcdStore:
             raise StoreUnavailableError("the store is closed")
         if self._route_search is None or self._route_search.done():
             self._route_search = asyncio.create_task(find_route(self._endpoints, self._trusted_term))
-        route = self._route = await asyncio.shield(self._route_search)
+        route = await asyncio.shield(self._route_search)
+        # A search that began before a reload serves only its own callers.
+        self._route = None if route and route.endpoint in self._retirements else route
         self._trusted_term = route.term if route else None
         is_leader = route is not None and route.is_leader
         ttl_s = ROUTE_IDLE_TIMEOUT_S if is_leader else FOLLOWER_ROUTE_TTL_S
@@ -276,7 +289,7 @@ class EtcdStore:
         cancel_count = task.cancelling()
         try:
             async with asyncio.timeout(None) as timeout:
-                failover = asyncio.create_task(abandon_call(timeout))
+                failover = start_logged_task(abandon_call(timeout))
                 try:
                     return await call
                 finally:

@@ -3,15 +3,14 @@
 import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 import grpc
 from aetcd import rpc
 
-from spotmesh.config.base import ConfigError
 from spotmesh.config.security import MutualTlsConfig
-from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, create_tls_context
+from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME
+from spotmesh.runtime.loaded_certificate import load_certificate
 
 STATUS_TIMEOUT_S = 1.5
 """Covers the TCP, TLS and HTTP/2 handshakes at a round trip of 230 ms."""
@@ -43,17 +42,8 @@ _CHANNEL_OPTIONS = (
 
 
 def load_channel_credentials(tls: MutualTlsConfig) -> grpc.ChannelCredentials:
-    try:
-        paths = (tls.ca_file, tls.key_file, tls.certificate_file)
-        return grpc.ssl_channel_credentials(*(Path(path).read_bytes() for path in paths))
-    except OSError as error:
-        raise ConfigError(f"{error.filename}: {error.strerror}") from None
-
-
-def reload_channel_credentials(tls: MutualTlsConfig) -> grpc.ChannelCredentials:
-    """Raise ConfigError for a key that does not match, which gRPC would find only at each later handshake."""
-    create_tls_context(tls, is_server=False, reloads=False)
-    return load_channel_credentials(tls)
+    files = load_certificate(tls).files
+    return grpc.ssl_channel_credentials(files.authorities, files.key, files.chain)
 
 
 class Endpoint:

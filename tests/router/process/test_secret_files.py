@@ -63,6 +63,5 @@ async def test_worker_restarts_with_the_last_valid_files(tmp_path, caplog):
 
 def test_authority_file_may_exceed_the_default_pipe_capacity(tmp_path):
     node = create_authority(tmp_path).issue_node_certificate("node", ["127.0.0.1"])
-    files = {path: Path(path).read_bytes() for path in astuple(node)}
-    files[node.ca_file] = "# Autorité\n".encode() * 20_000 + files[node.ca_file]
-    assert create_tls_context(node, is_server=True, files=files).cert_store_stats()["x509_ca"] == 1
+    Path(node.ca_file).write_bytes("# Autorité\n".encode() * 200_000 + Path(node.ca_file).read_bytes())
+    assert create_tls_context(node, is_server=True).cert_store_stats()["x509_ca"] == 1

@@ -1,12 +1,13 @@
 """The controller's Prometheus metrics, derived from its status at each scrape."""
 
 import typing
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from prometheus_client import Metric
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, SummaryMetricFamily
 
 from spotmesh.controller.leader.term import LeaderCounters
+from spotmesh.controller.observation.agents import Agent
 from spotmesh.protocol.slots import SlotState
 from spotmesh.protocol.status import DecisionAction, Health, ServiceStatus
 
@@ -125,6 +126,21 @@ def collect_metrics(
         "Duration of reconciliation passes.",
         count_value=counters.pass_count,
         sum_value=counters.pass_duration_s,
+    )
+
+
+def build_replica_expiry_metric(agents: Iterable[Agent], now: float) -> Metric:
+    """Prometheus scrapes no replica by default, so their reports carry the time."""
+    expiry_times: dict[tuple[str, ...], float] = {}
+    for agent in agents:
+        if (expiry_time := agent.report.certificate_expires_at) and agent.is_reporting(now):
+            key = (agent.report.identity.offering.region,)
+            expiry_times[key] = min(expiry_time, expiry_times.get(key, expiry_time))
+    return _create_gauge_family(
+        "replica_certificate_expiry_timestamp_seconds",
+        "When the first certificate that a replica has loaded expires.",
+        ("region",),
+        expiry_times,
     )
 
 

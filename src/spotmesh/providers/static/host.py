@@ -8,12 +8,14 @@ import asyncio
 import contextlib
 import logging
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Sequence
 
 import msgspec
 
+from spotmesh.config.security import MutualTlsConfig
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.providers.base import SLOT_CREDENTIAL_VARIABLE
 from spotmesh.providers.static.machine import MACHINE_VARIABLE, HostMachine
@@ -22,7 +24,10 @@ from spotmesh.providers.static.options import HostConfig
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.runtime.link import Link, accept_links
+from spotmesh.runtime.loaded_certificate import load_certificate
 from spotmesh.runtime.log_output import open_child_output
+from spotmesh.runtime.reload import reload_certificates
+from spotmesh.runtime.signals import defer_reload_signal
 
 STOP_TIMEOUT_S = 40.0
 """Covers the agent's drain at shutdown, and the stop of its model server."""
@@ -40,7 +45,7 @@ class AgentProcess:
             MACHINE_VARIABLE: msgspec.json.encode(HostMachine(self.identity, address)).decode(),
             SLOT_CREDENTIAL_VARIABLE: launch.slot_credential,
         }
-        with open_child_output() as output:
+        with open_child_output() as output, defer_reload_signal():
             self._process = subprocess.Popen(
                 bind_command_to_parent(command), env=environment, stdout=output, stderr=output
             )
@@ -50,6 +55,9 @@ class AgentProcess:
         exit_code = self._process.poll()
         failure = f"its agent exited with {exit_code}" if exit_code and not self._is_stopping else None
         return HostState(self.identity, self._started_at, exit_code is None, failure)
+
+    def reload_certificate(self) -> None:
+        self._process.send_signal(signal.SIGHUP)
 
     def stop(self) -> None:
         if not self._is_stopping:
@@ -75,10 +83,16 @@ class Host:
         agent = self._agent
         if isinstance(request, StartAgent):
             if not self._is_closing and not self.get_state().is_running:
+                # The agent reads the disk. With the same certificate here, its expiry alert covers both.
+                reload_certificates("agent start")
                 self._agent = AgentProcess(self._agent_command, request, self._agent_address)
         elif isinstance(request, StopAgent) and agent and agent.identity.machine_id == request.machine_id:
             agent.stop()
         return self.get_state()
+
+    def reload_agent_certificate(self) -> None:
+        if self._agent is not None:
+            self._agent.reload_certificate()
 
     async def close(self) -> None:
         self._is_closing = True
@@ -98,9 +112,16 @@ class ControllerLink(Link[HostRequest]):
         self.send(self.host.apply_request(message))
 
 
-async def serve_host(config: HostConfig, credentials: Credentials, agent_command: Sequence[str]) -> None:
+async def serve_host(
+    config: HostConfig,
+    credentials: Credentials,
+    agent_command: Sequence[str],
+    tls: MutualTlsConfig | None = None,
+) -> None:
     """Run until cancelled. The agent then drains, as it does for any SIGTERM."""
     host = Host(agent_command, config.agent_address)
+    if tls:
+        load_certificate(tls).register_reloader(host, Host.reload_agent_certificate)
     with contextlib.closing(await accept_links(config.address, credentials, lambda: ControllerLink(host))):
         try:
             await asyncio.Future()

@@ -30,6 +30,7 @@ from spotmesh.router.replicas.link import ReplicaLink
 from spotmesh.router.replicas.load import NO_NOTICE
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.link import open_link
+from spotmesh.runtime.tasks import start_logged_task
 
 MIN_LINKS_PER_REPLICA = 3
 MAX_LINKS_PER_REPLICA = 5
@@ -371,7 +372,7 @@ class LinkSubset:
     def _dial_candidate(self, candidate: _Candidate) -> None:
         candidate.dialed_at = time.monotonic()
         candidate.link = ReplicaLink(self._dispatcher, candidate.entry, candidate.round_trip_s)
-        task = asyncio.create_task(self._hold_link(candidate, candidate.link))
+        task = start_logged_task(self._hold_link(candidate, candidate.link))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 

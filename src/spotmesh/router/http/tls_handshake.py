@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import logging
 import os
 import select
 import socket
@@ -12,13 +13,14 @@ from collections.abc import Callable
 
 from spotmesh.config.security import CertificateConfig
 from spotmesh.router.http.client_hello import should_require_p256
-from spotmesh.runtime.credentials import FileContents, create_tls_context
-from spotmesh.runtime.reload import register_reloader
+from spotmesh.runtime.loaded_certificate import load_certificate
 
 NICENESS_INCREMENT = 5
 """On a core that the event loop saturates, handshakes get a quarter of the time."""
 _MAX_RECORD_BYTES = 16 << 10
 _UNUSED_CONTEXT = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+
+logger = logging.getLogger(__name__)
 
 
 def clear_tls_error(error: OSError) -> None:
@@ -35,17 +37,15 @@ def clear_tls_error(error: OSError) -> None:
 class ClientTls:
     """Python can restrict a context only to a single curve, so each client's hello selects one of two."""
 
-    def __init__(self, config: CertificateConfig, files: FileContents | None = None) -> None:
-        self._config = config
-        self._files = files
+    def __init__(self, config: CertificateConfig) -> None:
+        self._certificate = load_certificate(config)
         self._create_contexts()
-        register_reloader(self, ClientTls._create_contexts)
+        self._certificate.register_reloader(self, ClientTls._create_contexts)
 
     def _create_contexts(self) -> None:
         """A context that was reloaded in place would also keep a certificate with another type of key."""
         self.default_context, self.p256_context = (
-            create_tls_context(self._config, is_server=True, reloads=False, files=self._files)
-            for _ in range(2)
+            self._certificate.files.create_context(is_server=True) for _ in range(2)
         )
         self.p256_context.set_ecdh_curve("prime256v1")
         for context in (self.default_context, self.p256_context):
@@ -78,8 +78,12 @@ class _HandshakeThread(threading.Thread):
             for epoll, timeout_s in ((self._continuing, 0), (self._new, None)):
                 events = epoll.poll(timeout_s, 1)
                 if events and (descriptor := events[0][0]) in self._handshakes:
-                    epoll.unregister(descriptor)
-                    self._advance_handshake(descriptor)
+                    try:
+                        epoll.unregister(descriptor)
+                        self._advance_handshake(descriptor)
+                    except Exception:
+                        logger.exception("a TLS handshake failed unexpectedly")
+                        self._end_handshake(descriptor, is_complete=False)
                     break
 
     def _advance_handshake(self, descriptor: int) -> None:

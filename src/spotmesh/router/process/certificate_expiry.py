@@ -4,8 +4,8 @@ import math
 import time
 
 from spotmesh.config.security import CertificateConfig
-from spotmesh.runtime.admin import read_chain_expiry_time, read_expiry_times
-from spotmesh.runtime.credentials import create_tls_context
+from spotmesh.runtime.certificate_checks import get_chain_expiry_time, list_expiry_times
+from spotmesh.runtime.loaded_certificate import load_certificate
 
 EXPIRED_REASON = "a certificate of the client port has expired; replace it and send the router SIGHUP"
 EXPIRED_ANCESTOR_WARNING = "the client port's chain has an expired certificate, which some clients may need"
@@ -13,15 +13,16 @@ EXPIRED_ANCESTOR_WARNING = "the client port's chain has an expired certificate, 
 
 class CertificateExpiry:
     def __init__(self, tls: CertificateConfig | None) -> None:
-        self._tls = tls
         self._chain_expires_at = self._first_expiry_at = math.inf
         """When verifying clients fail, and when any certificate in the file expires."""
+        if tls:
+            loaded = load_certificate(tls)
+            self._set_chain(loaded.files.chain)
+            loaded.register_reloader(self, lambda owner: owner._set_chain(loaded.files.chain))
 
-    def read_files(self) -> None:
-        if self._tls:
-            create_tls_context(self._tls, is_server=True)
-            self._chain_expires_at = read_chain_expiry_time(self._tls.certificate_file)
-            self._first_expiry_at = min(read_expiry_times(self._tls.certificate_file))
+    def _set_chain(self, chain: bytes) -> None:
+        self._chain_expires_at = get_chain_expiry_time(chain)
+        self._first_expiry_at = min(list_expiry_times(chain))
 
     def get_error(self) -> str | None:
         """This does not fail /readyz: a balancer that verifies no certificate would drop every router."""

@@ -15,6 +15,7 @@ from spotmesh.router.auth.allowance import URGENT_SYNC_INTERVAL_S, get_sync_inte
 from spotmesh.router.auth.limit_totals import LimitTotals
 from spotmesh.runtime.admin import AdminError, open_admin_socket
 from spotmesh.runtime.deadline_timer import DeadlineTimer
+from spotmesh.runtime.tasks import start_logged_task
 
 KEY_USAGE_PATH = "/key-usage"
 RETRY_INTERVAL_S = 0.5
@@ -93,7 +94,7 @@ class LimitExchange:
                     await socket.send_bytes(await queue.get())
             await socket.close()
 
-        sender = asyncio.create_task(send_messages())
+        sender = start_logged_task(send_messages())
         try:
             # The peer sends only heartbeats, which this call answers until the connection ends.
             await socket.receive()

@@ -14,8 +14,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from spotmesh.config.base import split_address
 from spotmesh.router.admission.worker_capacity import BUSY_LOAD
+from spotmesh.runtime.sockets import list_listen_addresses
 
 HEARTBEAT_TIMEOUT_S = 0.5
 """Five ticks. A connection that waits this long for a stopped worker can still meet its TTFT target."""
@@ -32,7 +32,7 @@ class _WorkerState(ctypes.Structure):
 
 def bind_socket(address: str) -> socket.socket:
     """Bind with SO_REUSEPORT, so that all workers, and a router's successor, share the port."""
-    family, _, _, _, socket_address = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)[0]
+    family, socket_address = list_listen_addresses(address)[0]
     bound = socket.socket(family, socket.SOCK_STREAM)
     try:
         bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)

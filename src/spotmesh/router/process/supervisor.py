@@ -7,7 +7,7 @@ import os
 import random
 import secrets
 import time
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 
 import msgspec
@@ -36,7 +36,6 @@ from spotmesh.router.process.peer_weights import (
     fetch_load,
     list_peer_addresses,
 )
-from spotmesh.router.process.secret_files import SecretFiles
 from spotmesh.router.process.startup_checks import check_worker_cpus, claim_addresses
 from spotmesh.router.process.weight_port import (
     DRAIN_ANNOUNCEMENT_S,
@@ -57,9 +56,10 @@ from spotmesh.router.telemetry.request_log import RequestLog
 from spotmesh.router.telemetry.summary import DRAINING_REASON, RouterSummary
 from spotmesh.router.telemetry.usage_collector import UsageCollector
 from spotmesh.runtime.admin import serve_admin
-from spotmesh.runtime.credentials import load_credentials
+from spotmesh.runtime.credentials import load_credentials, load_secrets
+from spotmesh.runtime.loaded_certificate import load_certificate
 from spotmesh.runtime.process import LoopFactory
-from spotmesh.runtime.reload import register_reloader
+from spotmesh.runtime.tasks import restart_on_error
 from spotmesh.store.applied_config import CONFIGURATION_PATH, ConfigFollower
 from spotmesh.store.factory import open_store
 
@@ -74,9 +74,12 @@ class Supervisor:
         self._config = config
         self._name = name
         self._router = config.routers[name]
-        self._secret_files = SecretFiles(
-            config.security, self._router.tls, lambda files: self._broadcast_change(ReloadCertificates(files))
-        )
+        load_secrets(config.security.admin_token_file)
+        self._certificates = [
+            load_certificate(each) for each in (config.security.tls, self._router.tls) if each
+        ]
+        for certificate in self._certificates:
+            certificate.register_reloader(self, Supervisor._send_certificates)
         self._credentials = load_credentials(config.security)
         self._key_grants = KeyGrants(config.security.api_keys_file)
         self._draining = asyncio.Event()
@@ -84,7 +87,6 @@ class Supervisor:
             config,
             name,
             self._credentials,
-            self._secret_files.contents,
             loop_factory,
             self._get_initial_messages,
             self._add_report,
@@ -121,31 +123,37 @@ class Supervisor:
     async def run(self) -> None:
         """Serve until cancelled, then wait for the workers to finish their streams."""
         with contextlib.ExitStack() as stack:
-            self._certificate_expiry.read_files()
-            register_reloader(self._certificate_expiry, CertificateExpiry.read_files)
             claim_addresses(self._config, self._name, self._credentials.cluster_token, stack)
             check_worker_cpus(self._config, self._name)
             if self._usage:
                 stack.enter_context(self._usage.run_in_thread(self._router.worker_count))
             await self._run_tasks()
 
+    def _list_background_loops(self) -> list[Callable[[], Awaitable[None]]]:
+        """None is essential: the workers serve on while one restarts."""
+        loops: list[Callable[[], Awaitable[None]]] = [
+            self._directory.follow_store,
+            self._follow_peers,
+            self._follower.run,
+            self._report_demand,
+            self._monitor.run,
+            partial(self._limits.run, self._key_grants.found_rate_limit),
+            self._peer_weights.run,
+            self._track_dependencies,
+            partial(self._key_grants.follow_file, self._pool.broadcast),
+            self._serve_operators,
+        ]
+        for name, controller in self._config.controllers.items():
+            loops.append(partial(self._controller_links.maintain_link, name, controller.address))
+            loops.append(
+                partial(self._directory.follow_controller, controller.admin_address, self._config.security)
+            )
+        return loops
+
     async def _run_tasks(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            background = [tasks.create_task(self._directory.follow_store())]
-            background.append(tasks.create_task(self._follow_peers()))
-            background.append(tasks.create_task(self._follower.run()))
-            background.append(tasks.create_task(self._report_demand()))
-            background.append(tasks.create_task(self._monitor.run()))
-            background.append(tasks.create_task(self._limits.run(self._key_grants.found_rate_limit)))
-            background.append(tasks.create_task(self._peer_weights.run()))
-            background.append(tasks.create_task(self._track_dependencies()))
-            background.append(tasks.create_task(self._key_grants.follow_file(self._pool.broadcast)))
-            for name, controller in self._config.controllers.items():
-                link = self._controller_links.maintain_link(name, controller.address)
-                polling = self._directory.follow_controller(controller.admin_address, self._config.security)
-                background += [tasks.create_task(link), tasks.create_task(polling)]
             workers = tasks.create_task(self._pool.run())
-            background.append(tasks.create_task(self._serve_operators()))
+            background = [tasks.create_task(restart_on_error(run)) for run in self._list_background_loops()]
             try:
                 await asyncio.shield(workers)
             except asyncio.CancelledError:
@@ -167,6 +175,9 @@ class Supervisor:
     def _broadcast_change(self, message: SupervisorMessage) -> None:
         self._changes[type(message)] = message
         self._pool.broadcast(message)
+
+    def _send_certificates(self) -> None:
+        self._broadcast_change(ReloadCertificates([certificate.files for certificate in self._certificates]))
 
     async def _get_config_report(self, _: web.Request) -> web.Response:
         return web.json_response(body=msgspec.json.encode(self._follower.build_report()))
@@ -276,6 +287,7 @@ class Supervisor:
             report = msgspec.structs.replace(
                 report,
                 certificate_error=self._certificate_expiry.get_error(),
+                worker_error=self._get_start_error(),
                 warnings=self._list_warnings(),
                 residency_limits=self._key_grants.list_residency_limits(),
                 controller_silences_s=self._controller_links.measure_silences_s(),
@@ -298,13 +310,21 @@ class Supervisor:
         return [*self._list_file_errors(), *filter(None, warnings)]
 
     def _get_unready_reason(self) -> str | None:
-        return DRAINING_REASON if self._draining.is_set() else self._summarize().get_unready_reason()
+        if self._draining.is_set():
+            return DRAINING_REASON
+        return self._get_start_error() or self._summarize().get_unready_reason()
+
+    def _get_start_error(self) -> str | None:
+        return next(iter(self._pool.start_errors.values()), None)
 
     def _build_router_status(self) -> RouterStatus:
         return build_router_status(self._router.region, [self._traffic])
 
     def _get_degraded_reasons(self) -> list[str]:
-        errors = [*self._list_file_errors(), *filter(None, [self._certificate_expiry.get_error()])]
+        errors = [
+            *self._list_file_errors(),
+            *filter(None, [self._certificate_expiry.get_error(), self._get_start_error()]),
+        ]
         reasons = self._summarize().get_degraded_reasons(self._build_router_status().traffic)
         return reasons + [f"router {self._name}: {error}" for error in errors]
 

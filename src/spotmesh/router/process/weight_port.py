@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Callable
 
 from spotmesh.router.process.worker_pool import WorkerPool
-from spotmesh.runtime.sockets import explain_listen_error
+from spotmesh.runtime.sockets import explain_listen_error, list_listen_hosts
 
 SUCCESSOR_POLL_INTERVAL_S = 0.2
 DRAIN_ANNOUNCEMENT_S = 1.0
@@ -38,7 +38,8 @@ class WeightPort:
 
         async def start_server() -> asyncio.Server:
             with explain_listen_error(f"{host}:{port}"):
-                server = await asyncio.start_server(self.write_weight, host, port, reuse_port=True)
+                hosts = list_listen_hosts(f"[{host}]:{port}")
+                server = await asyncio.start_server(self.write_weight, hosts, port, reuse_port=True)
             stack.callback(server.close)
             return server
 

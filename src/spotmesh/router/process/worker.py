@@ -30,7 +30,7 @@ from spotmesh.router.http.tls_handshake import ClientTls
 from spotmesh.router.process.listener import Listener
 from spotmesh.router.process.siblings import SiblingGroup
 from spotmesh.router.replicas import health
-from spotmesh.router.scheduling.poll_pacer import POLL_INTERVAL_S, PollPacer
+from spotmesh.router.scheduling.poll_pacer import POLL_INTERVAL_S
 from spotmesh.router.streams.cursor import CursorCodec
 from spotmesh.router.streams.usage_recorder import UsageRecorder
 from spotmesh.router.telemetry.messages import (
@@ -43,13 +43,12 @@ from spotmesh.router.telemetry.messages import (
     WorkerReport,
 )
 from spotmesh.router.telemetry.usage_buffer import create_buffer
-from spotmesh.runtime.credentials import FileContents, load_credentials, read_secrets
+from spotmesh.runtime.credentials import load_credentials, load_secrets
 from spotmesh.runtime.deadline_timer import DeadlineTimer
 from spotmesh.runtime.link import Link, attach_link
+from spotmesh.runtime.loaded_certificate import adopt_certificate
 from spotmesh.runtime.log_output import flush_logs
-from spotmesh.runtime.process import LoopFactory, run_process
-from spotmesh.runtime.reload import reload_certificates
-from spotmesh.runtime.watchdog import start_watchdog
+from spotmesh.runtime.tasks import restart_on_error
 
 REVOCATION_TIMEOUT_S = 3.0
 """Covers a failover of the ledger."""
@@ -76,10 +75,8 @@ class _SupervisorLink(Link[SupervisorMessage]):
         api: Api,
         subset: LinkSubset,
         limiter: RateLimiter,
-        files: dict[str, bytes],
     ) -> None:
         super().__init__()
-        self._files = files
         self._limiter = limiter
         limiter.schedule_report = DeadlineTimer(self._send_usages).schedule_within
         self._config = config
@@ -104,8 +101,9 @@ class _SupervisorLink(Link[SupervisorMessage]):
             self._api.set_config(config)
             self._subset.set_config(config)
         elif isinstance(message, ReloadCertificates):
-            self._files.update(message.files)
-            reload_certificates()
+            for files in message.certificates:
+                for error in adopt_certificate(files):
+                    logger.error("SIGHUP: %s did not reach this worker's %s", files.paths[0], error)
         else:
             self.has_directory = True
             self._subset.apply_update(message)
@@ -121,17 +119,15 @@ class Worker:
         name: str,
         index: int,
         group: SiblingGroup | None = None,
-        files: FileContents | None = None,
     ) -> None:
-        files = dict(files or {})
         self._router = router = config.routers[name]
-        self._credentials = load_credentials(config.security, files)
-        self._tls = ClientTls(router.tls, files) if router.tls else None
+        self._credentials = load_credentials(config.security)
+        self._tls = ClientTls(router.tls) if router.tls else None
         self.dispatcher = Dispatcher(config, LedgerClient(config.ledger, self._credentials, name))
         self.dispatcher.residency.router_region = router.region
         if config.usage_records is not None:
             self.dispatcher.usage_recorder = UsageRecorder(create_buffer(config.usage_records, name))
-        admin_token = read_secrets(config.security.admin_token_file, files)[0]
+        admin_token = load_secrets(config.security.admin_token_file)[0]
         self._backups = CheckpointBackups(
             self.dispatcher.ledger, self.dispatcher.links, config.name, admin_token
         )
@@ -143,9 +139,7 @@ class Worker:
         self._api = Api(config, self.dispatcher, CursorCodec(admin_token, self._credentials.cluster_token))
         self._api.completions.is_behind_balancer = router.weight_port is not None
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
-        self._supervisor = _SupervisorLink(
-            config, self._api, self._subset, self.dispatcher.rate_limiter, files
-        )
+        self._supervisor = _SupervisorLink(config, self._api, self._subset, self.dispatcher.rate_limiter)
         self._maintain_overflow_links = partial(
             maintain_overflow_links, config, name, self._credentials, self.dispatcher
         )
@@ -157,9 +151,9 @@ class Worker:
         """Serve until cancelled or until the supervisor is gone, then finish the open streams."""
         await attach_link(supervisor_socket, self._credentials, self._supervisor, is_dialer=True)
         background = [
-            asyncio.create_task(self.dispatcher.ledger.run()),
+            asyncio.create_task(restart_on_error(self.dispatcher.ledger.run)),
             asyncio.create_task(self._run_ticks()),
-            asyncio.create_task(self._maintain_overflow_links()),
+            asyncio.create_task(restart_on_error(self._maintain_overflow_links)),
         ]
         supervisor_closed = asyncio.create_task(self._supervisor.closed.wait())
         try:
@@ -328,24 +322,3 @@ def collect_garbage() -> None:
     is_full = gc.get_count()[2] * TICK_INTERVAL_S > FULL_COLLECTION_INTERVAL_S
     gc.collect(2 if is_full else 1)
     asyncio.get_running_loop().call_later(TICK_INTERVAL_S, collect_garbage)
-
-
-def run_worker(
-    config: ServiceConfig,
-    name: str,
-    index: int,
-    group: SiblingGroup,
-    files: FileContents,
-    supervisor_socket: socket.socket,
-    loop_factory: LoopFactory,
-    watchdog_timeout_s: int,
-) -> None:
-    async def serve_worker() -> None:
-        worker = Worker(config, name, index, group, files)
-        # It blocks the event loop, so it is only for a worker that has the process to itself.
-        PollPacer(worker.dispatcher.admission.poller, worker.dispatcher.send_queue)
-        collect_garbage()
-        start_watchdog(watchdog_timeout_s)
-        await worker.run(supervisor_socket)
-
-    run_process(serve_worker, loop_factory)

@@ -6,6 +6,7 @@ import logging
 import math
 import multiprocessing
 import os
+import pickle
 import socket
 from collections.abc import Callable, Iterable
 from multiprocessing.process import BaseProcess
@@ -16,12 +17,15 @@ from spotmesh.config.service import ServiceConfig
 from spotmesh.protocol.key_usage import KeyUsage, KeyUsages
 from spotmesh.router.process.peer_weights import RouterLoad
 from spotmesh.router.process.siblings import SiblingGroup
-from spotmesh.router.process.worker import run_worker
+from spotmesh.router.process.worker_entry import InheritedFile, WorkerArguments, run_worker
 from spotmesh.router.telemetry.messages import SupervisorMessage, WorkerMessage, WorkerReport
 from spotmesh.router.telemetry.summary import DRAINING_REASON
-from spotmesh.runtime.credentials import Credentials, FileContents
+from spotmesh.runtime.credentials import Credentials, loaded_secrets
 from spotmesh.runtime.link import Link, attach_link
+from spotmesh.runtime.loaded_certificate import loaded_certificates
 from spotmesh.runtime.process import LoopFactory
+from spotmesh.runtime.signals import defer_reload_signal
+from spotmesh.runtime.tasks import Backoff
 
 RESTART_DELAY_S = 0.5
 MAX_SILENT_S = 8
@@ -44,6 +48,7 @@ class _WorkerLink(Link[WorkerMessage]):
         self._pool = pool
         self._index = index
         self.stream_count = 0
+        self.has_listened = False
         self.retired = asyncio.Event()
         """The worker drains or has ended, so its index and sockets are free for a replacement."""
 
@@ -57,6 +62,9 @@ class _WorkerLink(Link[WorkerMessage]):
             return
         self.max_silent_intervals = round(MAX_SILENT_S / self.heartbeat_interval_s)
         self.stream_count = message.stream_count
+        if message.is_listening and not self.has_listened:
+            self.has_listened = True
+            self._pool.start_errors.pop(self._index, None)
         self._pool.on_report(message)
         if message.unready_reason == DRAINING_REASON and not self._pool.is_stopping:
             self._retire()
@@ -65,6 +73,11 @@ class _WorkerLink(Link[WorkerMessage]):
 
     def close(self) -> None:
         super().close()
+        self._retire()
+
+    def abandon(self) -> None:
+        """End a link that may never have been attached."""
+        self.closed.set()
         self._retire()
 
     def _retire(self) -> None:
@@ -79,24 +92,28 @@ class WorkerPool:
         config: ServiceConfig,
         name: str,
         credentials: Credentials,
-        files: FileContents,
         loop_factory: LoopFactory,
         get_initial_messages: Callable[[], Iterable[SupervisorMessage]],
         on_report: Callable[[WorkerReport], None],
     ) -> None:
         self.reports: dict[int, WorkerReport] = {}
         """The latest report of each live worker."""
+        self.start_errors: dict[int, str] = {}
+        """Why the last worker of an index never listened, until one does."""
         self.get_initial_messages = get_initial_messages
         self.on_report = on_report
         self.on_usages: Callable[[dict[int, KeyUsage]], None] = lambda usages: None
         self._config = config
         self._name = name
         self._credentials = credentials
-        self._files = files
         self._loop_factory = loop_factory
         self._workers: dict[_WorkerLink, BaseProcess] = {}
         self._group: SiblingGroup | None = None
-        self.is_stopping = False
+        self._stopping = asyncio.Event()
+
+    @property
+    def is_stopping(self) -> bool:
+        return self._stopping.is_set()
 
     def get_weight(self) -> float:
         """Return this router's weight for a load balancer: 1 while every worker has room, down to 0."""
@@ -127,7 +144,7 @@ class WorkerPool:
 
     def stop(self, delay_s: float) -> None:
         """Replace no worker from now on, and drain all after delay_s."""
-        self.is_stopping = True
+        self._stopping.set()
         asyncio.get_running_loop().call_later(delay_s, self._terminate_workers)
 
     def _terminate_workers(self) -> None:
@@ -136,51 +153,98 @@ class WorkerPool:
 
     async def _supervise_worker(self, tasks: asyncio.TaskGroup, group: SiblingGroup, index: int) -> None:
         """A worker that got its own SIGTERM is replaced at once, since its drain may take minutes."""
+        backoff = Backoff()
         while not self.is_stopping:
-            own_socket, worker_socket = socket.socketpair()
-            process = multiprocessing.get_context("spawn").Process(
-                target=run_worker,
-                args=(
-                    self._config,
-                    self._name,
-                    index,
-                    group,
-                    self._files,
-                    worker_socket,
-                    self._loop_factory,
-                    WATCHDOG_TIMEOUT_S,
-                ),
-                name=f"worker-{index}",
-            )
-            with worker_socket:
-                process.start()
             link = _WorkerLink(self, index)
-            self._workers[link] = process
-            watcher = tasks.create_task(self._watch_worker(link, own_socket, index))
+            watcher = tasks.create_task(self._run_worker(link, group, index))
             await link.retired.wait()
-            if link.closed.is_set():
-                await watcher
+            outcome = await watcher if link.closed.is_set() else None
             group.clear_state(index)
             # Siblings serve this socket until the replacement does. Leaving the port resets its queue.
             if not self.reports:
                 group.siblings[index].stop_listening()
-            if not self.is_stopping:
-                if link.closed.is_set():
-                    logger.error("worker %d ended with exit code %s; restarting it", index, process.exitcode)
-                    await asyncio.sleep(RESTART_DELAY_S)
-                else:
-                    logger.warning("worker %d drains after a signal; replacing it", index)
+            if self.is_stopping:
+                break
+            if outcome is None:
+                logger.warning("worker %d drains after a signal; replacing it", index)
+                continue
+            logger.error("worker %d %s; restarting it", index, outcome)
+            if not link.has_listened:
+                self.start_errors[index] = f"worker {index} {outcome}"
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(
+                    RESTART_DELAY_S if link.has_listened else backoff.record_failure()
+                ):
+                    await self._stopping.wait()
         group.siblings[index].stop_listening()
 
-    async def _watch_worker(self, link: _WorkerLink, own_socket: socket.socket, index: int) -> None:
-        process = self._workers[link]
+    async def _run_worker(self, link: _WorkerLink, group: SiblingGroup, index: int) -> str:
+        """Return how the worker ended. No failure reaches the TaskGroup, which would kill its siblings."""
+        if self.is_stopping:
+            link.abandon()
+            return "is not needed"
         try:
-            if cpus := self._config.routers[self._name].worker_cpus:
-                assert process.pid is not None
-                os.sched_setaffinity(process.pid, {cpus[index]})
-            await attach_link(own_socket, self._credentials, link, is_dialer=False)
-            await link.closed.wait()
+            with contextlib.ExitStack() as stack:
+                failure_file = stack.enter_context(contextlib.closing(InheritedFile(b"")))
+                own_socket, worker_socket = map(stack.enter_context, socket.socketpair())
+                with worker_socket:
+                    process = self._start_process(group, index, failure_file, worker_socket)
+                await self._watch_worker(link, process, own_socket.detach(), index)
+                cause = failure_file.read_content().decode()
+                return f"ended with exit code {process.exitcode}" + (f" ({cause})" if cause else "")
+        except Exception as error:
+            return f"cannot start ({error!r})"
+        finally:
+            link.abandon()
+
+    def _start_process(
+        self, group: SiblingGroup, index: int, failure_file: InheritedFile, worker_socket: socket.socket
+    ) -> BaseProcess:
+        certificates = [loaded.files for loaded in loaded_certificates.values()]
+        arguments = WorkerArguments(
+            self._config,
+            self._name,
+            index,
+            loaded_secrets,
+            certificates,
+            self._loop_factory,
+            WATCHDOG_TIMEOUT_S,
+        )
+        try:
+            os.getcwd()
+        except FileNotFoundError:
+            # multiprocessing passes it to the child. The configuration's paths are absolute.
+            os.chdir("/")
+        with (
+            contextlib.closing(InheritedFile(pickle.dumps(arguments))) as arguments_file,
+            defer_reload_signal(),
+        ):
+            process = multiprocessing.get_context("spawn").Process(
+                target=run_worker,
+                args=(arguments_file, failure_file, group, worker_socket),
+                name=f"worker-{index}",
+            )
+            process.start()
+        return process
+
+    async def _watch_worker(
+        self, link: _WorkerLink, process: BaseProcess, descriptor: int, index: int
+    ) -> None:
+        self._workers[link] = process
+        try:
+            await attach_link(socket.socket(fileno=descriptor), self._credentials, link, is_dialer=False)
+            with contextlib.closing(link):
+                self._pin_worker(process, index)
+                await link.closed.wait()
         finally:
             process.kill()
             process.join()
             del self._workers[link]
+
+    def _pin_worker(self, process: BaseProcess, index: int) -> None:
+        if cpus := self._config.routers[self._name].worker_cpus:
+            assert process.pid is not None
+            try:
+                os.sched_setaffinity(process.pid, {cpus[index]})
+            except OSError as error:
+                logger.warning("worker %d cannot be pinned to CPU %d: %s", index, cpus[index], error.strerror)

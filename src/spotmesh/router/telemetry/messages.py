@@ -9,6 +9,7 @@ from spotmesh.protocol.key_usage import KeyLevels, KeyUsages
 from spotmesh.protocol.openai import ApiKey
 from spotmesh.router.directory import DirectoryUpdate
 from spotmesh.router.telemetry.counters import Counters
+from spotmesh.runtime.loaded_certificate import CertificateFiles
 
 Dependency = Literal["replicas", "ledger"]
 
@@ -43,8 +44,8 @@ class LiveSettings(msgspec.Struct, tag=True):
 
 
 class ReloadCertificates(msgspec.Struct, tag=True):
-    files: dict[str, bytes]
-    """By path. The supervisor has validated them."""
+    certificates: list[CertificateFiles]
+    """The supervisor has validated them."""
 
 
 class WorkerReport(msgspec.Struct, tag=True):

@@ -6,6 +6,7 @@ from itertools import accumulate
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
 
 from spotmesh.protocol.control import TTFT_BUCKETS_S
+from spotmesh.router.errors import CLIENT_CAUSES
 from spotmesh.router.telemetry.counters import Counters
 from spotmesh.router.telemetry.messages import WorkerReport
 
@@ -14,7 +15,6 @@ _TOTALS = {
     "admitted": "Standard requests admitted.",
     "refused": "Standard requests refused for lack of capacity or of the ledger.",
     "completed": "Responses marked complete.",
-    "failed": "Admitted requests that ended with an error.",
     "cancelled": "Admitted requests whose client hung up.",
     "duplicates": "Admitted requests that the ledger's claim stopped.",
     "resumes": "Streams that left a failed or slow replica.",
@@ -70,6 +70,11 @@ def collect_router_metrics(
 ) -> Iterator[Metric]:
     for name, description in _TOTALS.items():
         yield CounterMetricFamily(_PREFIX + name, description, value=counters.totals[name])
+    yield CounterMetricFamily(
+        _PREFIX + "failed",
+        "Admitted standard requests that ended with an error, unless the client caused it.",
+        value=sum(count for code, count in counters.failures.items() if code not in CLIENT_CAUSES),
+    )
     errors = CounterMetricFamily(_PREFIX + "errors", "Error responses and error events.", labels=["code"])
     for code, count in counters.errors.items():
         errors.add_metric([code], count)

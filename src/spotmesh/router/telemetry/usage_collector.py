@@ -185,6 +185,8 @@ class UsageCollector:
                 self.collect_records()
             except OSError as error:
                 self._set_write_error(f"{error.filename}: {error.strerror}")
+            except Exception as error:
+                self._set_write_error(repr(error))
             stopped.wait(COLLECTION_INTERVAL_S)
         while self._buffers:
             self._buffers.popitem()[1].close()

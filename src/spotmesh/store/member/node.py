@@ -16,15 +16,15 @@ from msgspec.structs import replace
 from spotmesh.config.base import split_address
 from spotmesh.config.security import MutualTlsConfig
 from spotmesh.config.store import EtcdConfig
-from spotmesh.runtime.reload import register_reloader
+from spotmesh.runtime.loaded_certificate import load_certificate
 from spotmesh.store.base import StoreUnavailableError
 from spotmesh.store.etcd_endpoint import (
     GATE_ALARM_ID,
     Endpoint,
     has_gate_alarm,
     load_channel_credentials,
-    reload_channel_credentials,
 )
+from spotmesh.store.member.certificate_copies import CertificateCopies
 from spotmesh.store.member.disk import DataDirectory
 from spotmesh.store.member.messages import (
     TERMS_PER_GENERATION,
@@ -71,11 +71,13 @@ class Node:
         self._config = config
         self._name = name
         self._disk = disk
-        self._command = build_command(config, name, tls)
+        self._tls, certificate = tls, load_certificate(tls)
+        if len(config.members) > 1:
+            certificate.required_hosts.add(split_address(config.members[name].peer_address)[0])
+        self._certificate_copies = CertificateCopies(certificate)
+        self._command = build_command(config, name, self._certificate_copies)
         self._etcd_series = read_etcd_series(self._command[0])
         self._peer_urls = {key: get_url(member.peer_address) for key, member in config.members.items()}
-        self._credentials = load_channel_credentials(tls)
-        register_reloader(self, lambda node: setattr(node, "_credentials", reload_channel_credentials(tls)))
         self._process: EtcdProcess | None = None
         self._member_id = 0
         self._recovery_ids: tuple[int, ...] = ()
@@ -246,7 +248,7 @@ class Node:
 
     async def _fetch_hash(self, name: str, expected: Any, timeout_s: float) -> Any:
         """Return the member's hash for the revision of expected, or None if it does not reach that."""
-        endpoint = Endpoint(self._config.members[name].client_address, self._credentials)
+        endpoint = Endpoint(self._config.members[name].client_address, load_channel_credentials(self._tls))
         request = rpc.HashKVRequest(revision=_get_hash_revision(expected))
         with contextlib.suppress(TimeoutError):
             async with endpoint.channel, asyncio.timeout(timeout_s):
@@ -301,6 +303,10 @@ class Node:
             *(item.peer_address for item in self._config.members.values()),
         ]
         peer_ports = {split_address(address)[1] for address in addresses if address}
-        self._process = EtcdProcess(command, self._disk.lock_descriptor, peer_ports)
+        self._process = EtcdProcess(
+            command, self._disk.lock_descriptor, peer_ports, self._certificate_copies.list_descriptors()
+        )
         # A channel per process: no call that was meant for one etcd process reaches its successor.
-        self._endpoint = Endpoint(member.client_listen_address or member.client_address, self._credentials)
+        self._endpoint = Endpoint(
+            member.client_listen_address or member.client_address, load_channel_credentials(self._tls)
+        )

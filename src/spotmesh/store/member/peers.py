@@ -17,7 +17,7 @@ from spotmesh.config.store import EtcdConfig
 from spotmesh.runtime.certificates import STORE_ACCESS_NAME
 from spotmesh.runtime.credentials import Credentials
 from spotmesh.runtime.resolver import HostResolver
-from spotmesh.runtime.sockets import explain_listen_error
+from spotmesh.runtime.sockets import explain_listen_error, list_listen_hosts
 from spotmesh.store.member.messages import LogEntry, LogPosition, Proposal, Report
 
 logger = logging.getLogger(__name__)
@@ -133,7 +133,10 @@ async def serve_peers(
     await runner.setup()
     try:
         with explain_listen_error(address):
-            await web.TCPSite(runner, *split_address(address), ssl_context=credentials.server_context).start()
+            for host in list_listen_hosts(address):
+                await web.TCPSite(
+                    runner, host, split_address(address)[1], ssl_context=credentials.server_context
+                ).start()
         yield [socket_address[0] for socket_address in runner.addresses]
     finally:
         await runner.cleanup()

@@ -9,14 +9,15 @@ import socket
 import subprocess
 from collections.abc import Collection, Sequence
 
-from spotmesh.config.base import ConfigError, split_address
-from spotmesh.config.security import MutualTlsConfig
+from spotmesh.config.base import ConfigError
 from spotmesh.config.store import EtcdConfig
 from spotmesh.runtime.certificates import STORE_ACCESS_NAME
 from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.runtime.log_output import open_child_output
-from spotmesh.runtime.sockets import explain_listen_error
+from spotmesh.runtime.sockets import explain_listen_error, list_listen_addresses
+from spotmesh.runtime.tasks import restart_on_error, start_logged_task
 from spotmesh.store.base import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
+from spotmesh.store.member.certificate_copies import CertificateCopies
 from spotmesh.store.member.peer_sockets import PeerSockets
 
 logger = logging.getLogger(__name__)
@@ -41,9 +42,7 @@ def get_url(address: str) -> str:
 def _resolve_listen_address(address: str) -> str:
     """etcd binds only to IP addresses. Raises ConfigError unless this process can bind the address."""
     with explain_listen_error(address):
-        family, _, _, _, socket_address = socket.getaddrinfo(
-            *split_address(address), type=socket.SOCK_STREAM
-        )[0]
+        family, socket_address = list_listen_addresses(address)[0]
         socket.create_server(socket_address, family=family).close()
     host, port = map(str, socket_address[:2])
     return f"[{host}]:{port}" if family == socket.AF_INET6 else f"{host}:{port}"
@@ -63,7 +62,7 @@ def read_etcd_series(executable: str) -> str:
     return series
 
 
-def build_command(config: EtcdConfig, name: str, tls: MutualTlsConfig) -> list[str]:
+def build_command(config: EtcdConfig, name: str, copies: CertificateCopies) -> list[str]:
     executable = shutil.which(config.executable)
     if executable is None:
         raise ConfigError(f"the etcd executable {config.executable!r} was not found; install etcd 3.5")
@@ -105,9 +104,9 @@ def build_command(config: EtcdConfig, name: str, tls: MutualTlsConfig) -> list[s
         "experimental-peer-skip-client-san-verification": "true",
     }
     for prefix in ("", "peer-"):
-        flags[f"{prefix}cert-file"] = tls.certificate_file
-        flags[f"{prefix}key-file"] = tls.key_file
-        flags[f"{prefix}trusted-ca-file"] = tls.ca_file
+        flags[f"{prefix}cert-file"] = copies.key_pair.path
+        flags[f"{prefix}key-file"] = copies.key_pair.path
+        flags[f"{prefix}trusted-ca-file"] = copies.authorities.path
         flags[f"{prefix}client-cert-auth"] = "true"
     return [executable, *(f"--{flag}={value}" for flag, value in flags.items())]
 
@@ -115,7 +114,13 @@ def build_command(config: EtcdConfig, name: str, tls: MutualTlsConfig) -> list[s
 class EtcdProcess:
     """Create it on the main thread: the kernel kills etcd when the creating thread exits."""
 
-    def __init__(self, command: Sequence[str], lock_descriptor: int, peer_ports: Collection[int]) -> None:
+    def __init__(
+        self,
+        command: Sequence[str],
+        lock_descriptor: int,
+        peer_ports: Collection[int],
+        file_descriptors: Collection[int] = (),
+    ) -> None:
         # ETCD_* variables would override the supervisor's decisions, and etcd's peer client obeys proxies.
         environment = {
             key: value
@@ -129,9 +134,9 @@ class EtcdProcess:
                 stdout=output_descriptor,
                 stderr=output_descriptor,
                 env=environment,
-                pass_fds=[lock_descriptor],
+                pass_fds=[lock_descriptor, *file_descriptors],
             )
-        self._socket_task = asyncio.create_task(self._maintain_sockets(peer_ports))
+        self._socket_task = start_logged_task(restart_on_error(self._maintain_sockets, peer_ports))
 
     async def _maintain_sockets(self, peer_ports: Collection[int]) -> None:
         sockets = PeerSockets(self._process.pid, peer_ports)
