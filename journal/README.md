@@ -43,5 +43,6 @@ The misses of the full-scale runs [3](bugs/routing/full-scale-run-3.md) and [4](
 | [ledger](bugs/ledger) | Request IDs, rollbacks and clocks |
 | [stores](bugs/stores) | etcd members, SQLite and their disks |
 | [controller](bugs/controller) | Launches, health, demand, rollouts and status |
+| [processes](bugs/processes) | Certificates, signals, background tasks and the start of workers |
 | [providers](bugs/providers) | Cloud APIs |
 | [simulator](bugs/simulator) | The harness and the checkers |

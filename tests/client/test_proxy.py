@@ -72,6 +72,8 @@ async def test_without_any_router_the_client_is_told_to_retry():
             await client.chat.completions.create(**REQUEST)
         assert (failure.value.code, failure.value.response.headers["retry-after"]) == ("no_routers", "1")
         assert failure.value.response.headers["retry-after-ms"] == "1000"
+        assert failure.value.response.headers["access-control-allow-origin"] == "*"
+        assert (await client._client.options("chat/completions")).status_code == 204
 
 
 @pytest.mark.parametrize(

@@ -270,6 +270,36 @@ async def test_reload_moves_clients_and_sends_fetch_no_connection_close(proxy, i
         assert ("close" in response.headers.get("Connection", "")) != is_fetch
 
 
+@pytest.mark.external
+@pytest.mark.parametrize("proxy", ["haproxy"], indirect=True)
+@pytest.mark.parametrize("is_browser", [False, True])
+async def test_reload_closes_the_connection_of_a_client_that_ignores_the_timeout(proxy, is_browser):
+    body = {"model": MODEL, "prompt": "a", "max_tokens": 10}
+    headers = {"Sec-Fetch-Mode": "cors"} | ({"Sec-Fetch-Site": "cross-site"} if is_browser else {})
+    async with reload_before_head(proxy):
+        call = asyncio.ensure_future(proxy[1].post("/v1/completions", json=body, headers=headers))
+    for expected_close in [True] if is_browser else [False, True]:
+        async with await call as response:
+            await response.read()
+            assert ("close" in response.headers.get("Connection", "")) == expected_close
+        if not expected_close:
+            call = proxy[1].post("/v1/completions", json=body, headers=headers)
+
+
+@pytest.mark.external
+@pytest.mark.parametrize("proxy", ["haproxy"], indirect=True)
+async def test_page_can_read_the_error_while_no_router_is_ready(proxy):
+    plane, session, _, _ = proxy
+    plane.worker._api.is_draining = True
+    async with asyncio.timeout(30):
+        while (preflight := await session.options("/v1/completions")).status != 204:
+            await asyncio.sleep(0.1)
+    response = await session.post("/v1/completions", json={})
+    assert (await response.json())["error"]["code"] == "no_routers"
+    assert [each.headers["Access-Control-Allow-Origin"] for each in (preflight, response)] == ["*", "*"]
+    assert "retry-after" in response.headers["Access-Control-Expose-Headers"]
+
+
 async def test_half_closed_client_gets_its_answer(request, tmp_path, proxy):
     if "haproxy" in request.node.name:
         reason = "requests-6: HAProxy takes a half-close for a disconnect"

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import inspect
 import pkgutil
+import socket
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -11,8 +13,9 @@ from spotmesh.agent.service import serve_agent
 from spotmesh.controller.service import serve_controller
 from spotmesh.ledger.server import serve_ledger
 from spotmesh.router.process.supervisor import serve_router
+from spotmesh.router.process.worker import Worker
 from spotmesh.runtime import tasks
-from tests.support.data_plane import FakeMachine, create_config
+from tests.support.data_plane import FakeMachine, create_config, wait_until
 from tests.support.etcd import reserve_address
 from tests.support.scripted_engine import ScriptedEngine
 
@@ -116,3 +119,33 @@ async def test_task_is_logged_and_restarted(tmp_path, monkeypatch, caplog, task_
 async def test_essential_task_ends_the_process_with_its_exception(tmp_path, monkeypatch, task_name):
     async with run_role_with_failing_task(tmp_path, monkeypatch, task_name) as (role, _):
         assert role.done() and ExceptionGroup("", [role.exception()]).subgroup(InjectedError)
+
+
+@contextlib.asynccontextmanager
+async def run_worker(directory):
+    worker, (own_socket, worker_socket) = Worker(create_config(directory), "router", 0), socket.socketpair()
+    worker._supervisor.has_directory = True
+    with own_socket:
+        task = asyncio.create_task(worker.run(worker_socket))
+        try:
+            yield task
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+
+
+@pytest.mark.parametrize("task_name", ["LedgerClient.run", "maintain_overflow_links"])
+async def test_worker_restarts_its_links(tmp_path, monkeypatch, caplog, task_name):
+    monkeypatch.setattr(f"spotmesh.router.process.worker.{task_name}", AsyncMock(side_effect=InjectedError))
+    async with run_worker(tmp_path) as task:
+        await wait_until(lambda: task.done() or caplog.text.count("restarting it") > 1)
+        assert not task.done()
+
+
+async def test_worker_ends_with_the_exception_of_its_ticks(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr("spotmesh.router.process.worker.START_TIMEOUT_S", 0)
+    monkeypatch.setattr(Worker, "_run_ticks", AsyncMock(side_effect=InjectedError))
+    async with run_worker(tmp_path) as task:
+        with pytest.raises(InjectedError):
+            await asyncio.wait_for(task, 30)
+    assert "the worker failed" in caplog.text

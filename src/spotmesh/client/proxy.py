@@ -19,7 +19,14 @@ CONNECT_TIMEOUT_S = 5.0
 _HOP_HEADERS = frozenset(
     {"connection", "keep-alive", "transfer-encoding", "content-length", "host", "te", "upgrade", "expect"}
     | {"proxy-authorization", "proxy-connection", "http2-settings"}
+    # A router takes this for a sign that its connection is that of Node's fetch.
+    | {"sec-fetch-mode"}
 )
+_CORS_HEADERS = {
+    "Access-Control-Allow-Origin": "*",
+    "Access-Control-Allow-Headers": "authorization, *",
+    "Access-Control-Expose-Headers": "retry-after, retry-after-ms",
+}
 
 logger = logging.getLogger(__name__)
 
@@ -46,9 +53,14 @@ class _Relay:
             upstream = await self._transport.handle_async_request(upstream_request)
         except httpx2.TransportError as error:
             logger.warning("no router answered (%s)", type(error).__name__)
+            if request.method == "OPTIONS":
+                # A page sees the 503 only after a successful preflight.
+                return web.Response(status=204, headers=_CORS_HEADERS)
             failure = ApiError(503, "no_routers", f"No router answered: {error!r}.")
             headers = {"Retry-After": "1", "retry-after-ms": "1000", "Content-Type": "application/json"}
-            return web.Response(status=failure.status, body=failure.encode(endpoint), headers=headers)
+            return web.Response(
+                status=failure.status, body=failure.encode(endpoint), headers=headers | _CORS_HEADERS
+            )
         async with contextlib.aclosing(upstream):
             response = web.StreamResponse(
                 status=upstream.status_code, headers=_remove_hop_headers(upstream.headers)

@@ -17,6 +17,7 @@ import aiohttp
 import msgspec
 import psutil
 import pytest
+import uvloop
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -289,6 +290,34 @@ async def test_copy_that_starts_or_drains_leaves_the_weight_port_to_another(tmp_
             router.cancel()
             await poll_until(lambda: get_status_code(config), None)
             assert await read_weights() == {b"ready"}
+
+
+async def test_draining_router_answers_no_drain_once_a_successor_has_the_client_port(tmp_path, monkeypatch):
+    """The successor binds the weight port only after its worker's first report."""
+
+    async def read_weight():
+        with contextlib.suppress(ConnectionError):
+            reader, writer = await asyncio.open_connection(*weight_address)
+            with contextlib.closing(writer):
+                return await reader.read()
+        return None
+
+    monkeypatch.setattr("spotmesh.router.process.supervisor.DRAIN_ANNOUNCEMENT_S", 600)
+    weight_address = split_address(reserve_address())
+    config = create_config(tmp_path, router={"weight_port": weight_address[1]})
+    supervisor = Supervisor(config, "router", uvloop.new_event_loop)
+    router = asyncio.create_task(supervisor.run())
+    try:
+        await wait_until(lambda: any(report.is_listening for report in supervisor._pool.reports.values()), 60)
+        router.cancel()
+        await wait_until(supervisor._draining.is_set)
+        await poll_until(read_weight, b"drain\n")
+        with socket.create_server(split_address(config.routers["router"].address), reuse_port=True):
+            assert await read_weight() == b"ready\n"
+        assert await read_weight() == b"drain\n"
+    finally:
+        supervisor._pool.stop(0)
+        await asyncio.wait([router])
 
 
 async def test_draining_router_listens_until_haproxy_has_read_its_weight_port(tmp_path):

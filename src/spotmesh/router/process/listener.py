@@ -13,7 +13,7 @@ from spotmesh.protocol.openai import ApiError
 from spotmesh.router.errors import ROUTER_OVERLOADED
 from spotmesh.router.http.client_socket import read_input_state
 from spotmesh.router.http.connection import Application, HttpConnection
-from spotmesh.router.http.responses import format_error_headers, format_response
+from spotmesh.router.http.responses import CORS_HEADERS, format_error_headers, format_response
 from spotmesh.router.http.tls_handshake import ClientTls
 from spotmesh.router.process.siblings import Sibling, SiblingGroup
 from spotmesh.router.scheduling.client_poller import ClientPoller
@@ -192,6 +192,6 @@ class Listener:
         with accepted, contextlib.suppress(OSError):
             if self._tls is None:
                 accepted.setblocking(False)
-                headers = format_error_headers(error) + b"Connection: close\r\n"
+                headers = format_error_headers(error) + CORS_HEADERS + b"Connection: close\r\n"
                 accepted.send(format_response(error.status, error.encode(), headers))
                 accepted.recv_into(RECEIVE_BUFFER.view)

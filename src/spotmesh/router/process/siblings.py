@@ -4,7 +4,9 @@ import array
 import contextlib
 import ctypes
 import errno
+import itertools
 import multiprocessing
+import os
 import random
 import re
 import secrets
@@ -19,6 +21,7 @@ from spotmesh.runtime.sockets import list_listen_addresses
 
 HEARTBEAT_TIMEOUT_S = 0.5
 """Five ticks. A connection that waits this long for a stopped worker can still meet its TTFT target."""
+_TCP_LISTEN = "0A"
 
 
 class _WorkerState(ctypes.Structure):
@@ -135,6 +138,22 @@ class SiblingGroup:
     def get_weight(self) -> float:
         """Return the mean of the workers' weights, in which a stopped worker has 0."""
         return float(sum(state.weight for state in self._get_running_states().values()) / len(self.siblings))
+
+    def has_foreign_listener(self) -> bool:
+        """Return whether another copy of the router listens on the workers' address."""
+        own_sockets = [sibling.listening_socket for sibling in self.siblings]
+        if (first := own_sockets[0]).fileno() < 0:
+            return False
+        host, port = first.getsockname()[:2]
+        words = array.array("I", socket.inet_pton(first.family, host.partition("%")[0]))
+        address = "".join(f"{word:08X}" for word in words) + f":{port:04X}"
+        own_inodes = {os.fstat(each.fileno()).st_ino for each in own_sockets}
+        with open("/proc/net/tcp6" if first.family == socket.AF_INET6 else "/proc/net/tcp") as table:
+            # Listening sockets come first, so the connections are never read.
+            rows = itertools.takewhile(
+                lambda row: row[3] == _TCP_LISTEN, map(str.split, itertools.islice(table, 1, None))
+            )
+            return any(row[1] == address and int(row[9]) not in own_inodes for row in rows)
 
     def close(self) -> None:
         for sibling in self.siblings:

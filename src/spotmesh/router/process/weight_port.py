@@ -48,13 +48,15 @@ class WeightPort:
         server = await start_server()
         await self._draining.wait()
         server.close()
-        if not await is_listening(host, port):
+        if not (self._pool.has_successor() or await is_listening(host, port)):
             await start_server()
 
     def write_weight(self, _: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Until a worker listens, the health check excludes this router. "drain" would outlast its start."""
         has_listener = any(report.is_listening for report in self._pool.reports.values())
-        if self._draining.is_set() or (has_listener and self._get_outage_reason()):
+        if self._draining.is_set() and self._pool.has_successor():
+            writer.write(b"ready\n")
+        elif self._draining.is_set() or (has_listener and self._get_outage_reason()):
             writer.write(b"drain\n")
         else:
             writer.write(b"ready up %d%%\n" % max(1, round(100 * self._pool.get_weight())))

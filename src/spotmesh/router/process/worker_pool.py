@@ -119,6 +119,9 @@ class WorkerPool:
         """Return this router's weight for a load balancer: 1 while every worker has room, down to 0."""
         return self._group.get_weight() if self._group else 0.0
 
+    def has_successor(self) -> bool:
+        return self._group is not None and self._group.has_foreign_listener()
+
     def get_load(self) -> RouterLoad:
         stream_count = sum(report.stream_count - report.committing_count for report in self.reports.values())
         return RouterLoad(self.get_weight(), stream_count, len(self.reports))
