@@ -6,6 +6,7 @@
 A total has no `id`. So exchanges that another record may also count get totals of their own, which the command lists and does not bill. Billing them could charge a response twice.
 
 **Cost.** The default buffer holds about 26,000 records of 570 bytes, instead of about 30,000. The buffers have a new directory, because a draining router of 0.4.0 would misread the table. Buffers of 0.4.0 are still collected.
+The reverse does not hold: an independent model tester rolled back with 60 unwritten records, and 0.4.0 neither wrote nor reported them. They stay in memory until a later release runs again.
 
 **Still open: the requests that are open when a worker is killed.** Their number is counted, but not their keys or tokens. A transport's reconnect or cancellation records them.
 For plain clients, the worker would have to decode every open transcript periodically and keep a row for it in shared memory. That was not built: it adds work per token to bill answers that the service itself has cut.
