@@ -13,6 +13,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 _NONCE_BYTES = 12
+_OFFSET_BYTES = 4
 _ENTRY_FORMAT = b'"~%b"\n'
 _ENTRY_PATTERN = re.compile(rb'^"~([\w=-]*)"\n', re.MULTILINE)
 
@@ -24,22 +25,23 @@ class EntryCipher:
         context = b"spotmesh hidden entries 1 " + completion_id.encode()
         self._cipher = AESGCM(hmac.digest(cluster_token, context, "sha256"))
 
-    def encrypt_entries(self, entries: bytes) -> bytes:
-        nonce = os.urandom(_NONCE_BYTES)
-        return _ENTRY_FORMAT % base64.urlsafe_b64encode(nonce + self._cipher.encrypt(nonce, entries, None))
+    def encrypt_entries(self, offset: int, entries: bytes) -> bytes:
+        """entries replace the transcript from offset on."""
+        nonce, plaintext = os.urandom(_NONCE_BYTES), offset.to_bytes(_OFFSET_BYTES) + entries
+        return _ENTRY_FORMAT % base64.urlsafe_b64encode(nonce + self._cipher.encrypt(nonce, plaintext, None))
 
     def decrypt_transcript(self, transcript: bytes) -> bytes:
-        """Raise ValueError for a forged entry, and for a repeated one, which could inflate the result."""
-        nonces: set[bytes] = set()
-
-        def decrypt_entry(match: re.Match[bytes]) -> bytes:
-            data = base64.urlsafe_b64decode(match[1])
-            if (nonce := data[:_NONCE_BYTES]) in nonces:
-                raise ValueError("the transcript repeats an encrypted entry")
+        """Raise ValueError for a forged entry, a missing one or a repeated one."""
+        result, nonces, end = bytearray(), set(), 0
+        for match in _ENTRY_PATTERN.finditer(transcript):
+            result += transcript[end : match.start()]
+            data, end = base64.urlsafe_b64decode(match[1]), match.end()
+            try:
+                plaintext = self._cipher.decrypt(nonce := data[:_NONCE_BYTES], data[_NONCE_BYTES:], None)
+            except InvalidTag:
+                raise ValueError("the transcript has a forged encrypted entry") from None
+            if nonce in nonces or (offset := int.from_bytes(plaintext[:_OFFSET_BYTES])) > len(result):
+                raise ValueError("the transcript repeats or lacks an encrypted entry")
             nonces.add(nonce)
-            return self._cipher.decrypt(nonce, data[_NONCE_BYTES:], None)
-
-        try:
-            return _ENTRY_PATTERN.sub(decrypt_entry, transcript)
-        except InvalidTag:
-            raise ValueError("the transcript has a forged encrypted entry") from None
+            result[offset:] = plaintext[_OFFSET_BYTES:]
+        return bytes(result) + transcript[end:]

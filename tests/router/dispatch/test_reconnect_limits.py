@@ -208,3 +208,26 @@ async def test_answer_survives_a_router_whose_clock_is_wrong(tmp_path, monkeypat
             engine._script = lambda continuation: (continuation.add_text("two"), continuation.finish())
             await client.run_exchange(pair.second)
         assert (client.response.is_complete, client.text) == (True, "one two")
+
+
+async def test_client_gets_the_hidden_entries_of_a_replica_that_sent_it_no_event(tmp_path, monkeypatch):
+    monkeypatch.setattr("tests.support.scripted_engine.EngineTraits", lambda **_: TRAITS)
+    fields = {"messages": [{"role": "user", "content": "a"}], "stream": True, "include_reasoning": False}
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], **NO_STALL_OPTIONS) as pair:
+        client = ManualClient(fields, path="/v1/chat/completions")
+        exchange = client.start_exchange(pair.first)
+        (generation,) = await wait_until(lambda: engine.generations)
+        entry = b'[3,{},[1,2,3],0,false,{"reasoning_content":"secret"}]\n'
+        outputs = iter([(b"", entry)])
+        generation.record_tokens(3, SimpleNamespace(take_output=lambda: next(outputs, (b"", b""))))
+        generation.cut("handover")
+        await wait_until(lambda: engine.requests[1:])
+        engine.generations[-1].add_text("text")
+        await wait_until(lambda: b"text" in client.events)
+        await stop_answer(pair, exchange)
+        exchange = client.start_exchange(pair.second)
+        await wait_until(lambda: engine.requests[2:])
+        engine.generations[-1].finish()
+        await exchange
+        assert engine.requests[2].transcript.startswith(entry)
+        assert decode_transcript(engine.requests[2].transcript).content == "text"

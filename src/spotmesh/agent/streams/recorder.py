@@ -127,30 +127,27 @@ class Recorder:
 class _PrivateRecorder(Recorder):
     """For a transcript with text that the client must not see yet, or at all. Its own copy is encrypted."""
 
-    __slots__ = ("_cipher", "_is_streaming", "_recorded_size")
+    __slots__ = ("_cipher", "_recorded_size", "_unrecorded_entries")
 
     def __init__(self, request: Start, cluster_token: bytes) -> None:
         super().__init__(request)
         self._cipher = EntryCipher(cluster_token, request.completion_id)
-        self._is_streaming = request.is_streaming
-        self._recorded_size = len(request.transcript)
-        """The part of the transcript that earlier records have."""
+        self._recorded_size = 0
+        self._unrecorded_entries = bytearray(request.transcript) if request.is_streaming else None
+        """The client lacks an earlier replica's entries after its last event, so all are recorded again."""
 
     def take_output(self) -> tuple[bytes, bytes]:
         events, entries = self.source.take_output()
         self._transcript += entries
-        if events:
-            hidden_entry = self._cipher.encrypt_entries(bytes(self._transcript[self._recorded_size :]))
-            self._recorded_size = len(self._transcript)
-            events = _RECORD_FORMAT % (events, hidden_entry.replace(b"\n", ENTRY_SEPARATOR))
-            self._recent.append(events)
+        if (unrecorded := self._unrecorded_entries) is not None:
+            unrecorded += entries
+            if events:
+                hidden_entry = self._cipher.encrypt_entries(self._recorded_size, bytes(unrecorded))
+                self._recorded_size += len(unrecorded)
+                unrecorded.clear()
+                events = _RECORD_FORMAT % (events, hidden_entry.replace(b"\n", ENTRY_SEPARATOR))
+                self._recent.append(events)
         return events, entries
-
-    def clear(self) -> None:
-        """The entries that no record has yet remain, since the client needs them for its continuation."""
-        unrecorded_entries = self._transcript[self._recorded_size :] if self._is_streaming else bytearray()
-        super().clear()
-        self._transcript, self._recorded_size = unrecorded_entries, 0
 
     def _build_transcript(self, records: bytes) -> bytes:
         return bytes(self._transcript)
