@@ -279,7 +279,7 @@ class SimulatedService:
 
     async def _run_router(self, client, agent_delay_s):
         links = []
-        backups = CheckpointBackups(client, links, "test", "admin token", self.loop.time)
+        backups = CheckpointBackups(client, links, "test", ["admin token"], self.loop.time)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(client.run())
             await asyncio.sleep(agent_delay_s)

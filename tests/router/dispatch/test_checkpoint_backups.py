@@ -3,6 +3,8 @@
 import asyncio
 import shutil
 import time
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -77,3 +79,12 @@ async def test_neither_a_forged_backup_nor_a_current_copy_of_the_store_halts_the
         await wait_until(lambda: plane.worker.dispatcher.ledger.is_available)
         reply = await send_request(plane, format_uuid7(time.time()).decode())
         assert MARKER in reply
+
+
+@pytest.mark.parametrize(("tokens", "is_accepted"), [(["new", "old"], True), (["new"], False)])
+def test_backup_of_an_earlier_admin_token_counts_while_that_token_is_listed(tokens, is_accepted):
+    ledger, checkpoint = Mock(shard_count=1), Checkpoint(1, 1, 1)
+    backup = checkpoint_backups.CheckpointBackups(ledger, [], "test", ["old"])._sign(0, checkpoint)
+    backups = checkpoint_backups.CheckpointBackups(ledger, [], "test", tokens)
+    backups.handle_link_ready(SimpleNamespace(checkpoint_backups=[backup]))
+    assert ledger.add_witnessed_checkpoint.called == is_accepted

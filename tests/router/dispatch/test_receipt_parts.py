@@ -61,7 +61,7 @@ async def present_receipts(client, router):
 
 @pytest.mark.parametrize("end_size", [0, 1, 255, 256, 700, 65_535, 65_536, 200_000])
 def test_receipts_fit_into_the_limit_and_hold_the_whole_end(end_size):
-    codec, binding, end = CursorCodec("token"), Binding(b"id", b""), bytes(range(251)) * 800
+    codec, binding, end = CursorCodec(["token"]), Binding(b"id", b""), bytes(range(251)) * 800
     finish = Finish(1, end[:end_size], 1, 1, 0)
     receipt = Receipt(b"handle", finish, "c", "", True, False, 1, "r", "1", 0.0, 0.0, 0, 0, 0)
     for max_size in (*range(500, 504), *range(90_000, 90_004)):

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from spotmesh.agent.answer.transcript import decode_transcript
+from spotmesh.router.streams.cursor import CursorCodec
 from spotmesh.router.telemetry.messages import ApiKeys
 from spotmesh.sim.engine import TRAITS
 from tests.router.dispatch.test_reconnection import FIELDS, begin_answer, kill_router
@@ -231,3 +232,28 @@ async def test_client_gets_the_hidden_entries_of_a_replica_that_sent_it_no_event
         await exchange
         assert engine.requests[2].transcript.startswith(entry)
         assert decode_transcript(engine.requests[2].transcript).content == "text"
+
+
+@pytest.mark.parametrize(
+    ("first_tokens", "second_tokens", "is_accepted"),
+    [
+        (["old", "new"], ["new", "old"], True),
+        (["new", "old"], ["old", "new"], True),
+        (["old"], ["new"], False),
+    ],
+)
+async def test_routers_accept_the_cursors_and_receipts_of_every_admin_token(
+    tmp_path, first_tokens, second_tokens, is_accepted
+):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], **NO_STALL_OPTIONS) as pair:
+        for router, tokens in ((pair.first, first_tokens), (pair.second, second_tokens)):
+            router.worker._api.completions._resume_api._codec = CursorCodec(tokens)
+        client, exchange, generation = await begin_answer(pair, engine)
+        exchange.cancel()
+        await asyncio.wait([exchange])
+        generation.finish()
+        await client.run_single_exchange(pair.second)
+        if is_accepted:
+            assert client.response.has_new_receipt
+            await client.run_single_exchange(pair.first)
+        assert client.response.is_complete == is_accepted

@@ -6,7 +6,7 @@ A backup is signed with the admin token, which replicas lack, so a replica canno
 import hmac
 import itertools
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 
 import msgspec
 
@@ -24,18 +24,24 @@ AGENT_TIMEOUT_S = 10.0
 """A new worker that has heard from no agent for this long lets the ledger start without them."""
 
 
+def _compute_signature(key: bytes, fields: tuple[int, int, Checkpoint]) -> bytes:
+    return hmac.digest(key, msgspec.msgpack.encode(fields), "sha256")
+
+
 class CheckpointBackups:
     def __init__(
         self,
         ledger: LedgerClient,
         links: Collection[ReplicaLink],
         service_name: str,
-        admin_token: str,
+        admin_tokens: Sequence[str],
         get_time: Callable[[], float] = time.monotonic,
     ) -> None:
         self._ledger = ledger
         self._links = links
-        self._key = hmac.digest(admin_token.encode(), f"checkpoints of {service_name}".encode(), "sha256")
+        label = f"checkpoints of {service_name}".encode()
+        self._keys = [hmac.digest(token.encode(), label, "sha256") for token in admin_tokens]
+        """The first signs, and all verify."""
         self._get_time = get_time
         self._agents_deadline = get_time() + AGENT_TIMEOUT_S
         self._next_broadcast_time = 0.0
@@ -48,9 +54,9 @@ class CheckpointBackups:
         self._agents_deadline = min(self._agents_deadline, self._get_time() + SETTLING_TIME_S)
         for backup in link.checkpoint_backups or ():
             # A shard keeps its log when ledger.shards grows, so a backup of any shard_count applies.
-            expected = self._sign(backup.shard_index, backup.checkpoint, backup.shard_count)
-            if backup.shard_index < self._ledger.shard_count and hmac.compare_digest(
-                backup.signature, expected.signature
+            fields = (backup.shard_index, backup.shard_count, backup.checkpoint)
+            if backup.shard_index < self._ledger.shard_count and any(
+                hmac.compare_digest(backup.signature, _compute_signature(key, fields)) for key in self._keys
             ):
                 self._ledger.add_witnessed_checkpoint(backup.shard_index, backup.checkpoint)
 
@@ -77,7 +83,6 @@ class CheckpointBackups:
         for link in itertools.islice(links, IMMEDIATE_LINK_COUNT):
             link.send(backup)
 
-    def _sign(self, shard_index: int, checkpoint: Checkpoint, shard_count: int = 0) -> CheckpointBackup:
-        """shard_count is the configured one by default."""
-        fields = (shard_index, shard_count or self._ledger.shard_count, checkpoint)
-        return CheckpointBackup(*fields, hmac.digest(self._key, msgspec.msgpack.encode(fields), "sha256"))
+    def _sign(self, shard_index: int, checkpoint: Checkpoint) -> CheckpointBackup:
+        fields = (shard_index, self._ledger.shard_count, checkpoint)
+        return CheckpointBackup(*fields, _compute_signature(self._keys[0], fields))

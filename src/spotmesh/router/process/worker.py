@@ -127,16 +127,16 @@ class Worker:
         self.dispatcher.residency.router_region = router.region
         if config.usage_records is not None:
             self.dispatcher.usage_recorder = UsageRecorder(create_buffer(config.usage_records, name))
-        admin_token = load_secrets(config.security.admin_token_file)[0]
+        admin_tokens = load_secrets(config.security.admin_token_file)
         self._backups = CheckpointBackups(
-            self.dispatcher.ledger, self.dispatcher.links, config.name, admin_token
+            self.dispatcher.ledger, self.dispatcher.links, config.name, admin_tokens
         )
         self.dispatcher.on_link_ready = self._backups.handle_link_ready
         self._admission = self.dispatcher.admission
         # Polling in batches delays tokens too, and the setting bounds the sum.
         poll_delay_s = min(POLL_INTERVAL_S, router.max_flush_interval_s / 2)
         self._admission.capacity.smooth_interval_s = router.max_flush_interval_s - poll_delay_s
-        self._api = Api(config, self.dispatcher, CursorCodec(admin_token, self._credentials.cluster_token))
+        self._api = Api(config, self.dispatcher, CursorCodec(admin_tokens, self._credentials.cluster_token))
         self._api.completions.is_behind_balancer = router.weight_port is not None
         self._subset = LinkSubset(config, (name, index), self._credentials, self.dispatcher)
         self._supervisor = _SupervisorLink(config, self._api, self._subset, self.dispatcher.rate_limiter)

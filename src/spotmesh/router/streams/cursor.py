@@ -5,11 +5,13 @@ signed. Any router can then dial that replica, also one that is draining or miss
 """
 
 import base64
+import contextlib
 import functools
 import hmac
 import itertools
 import re
 import secrets
+from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -158,15 +160,18 @@ def extract_fields(request: CompletionRequest, binding: Binding) -> ParsedFields
 
 
 class CursorCodec:
-    def __init__(self, admin_token: str, cluster_token: bytes = b"") -> None:
-        """Replicas lack admin_token, so none can make a router dial an address of its choice."""
-        self._secret = admin_token.encode()
+    def __init__(self, admin_tokens: Sequence[str], cluster_token: bytes = b"") -> None:
+        """Replicas lack admin_tokens, so none can make a router dial an address of its choice.
+
+        The first token encrypts and all decrypt, so that routers can change to a new one at different times.
+        """
+        self._secrets = [token.encode() for token in admin_tokens]
         self._cluster_token = cluster_token
         # Each codec has its own key, so a counter never repeats a nonce. Random nonces under one key would
         # reach their collision bound in days at 25,000 requests/s.
         self._salt = secrets.token_bytes(_SALT_BYTES)
-        self._get_cipher = functools.lru_cache(_MAX_CACHED_CIPHERS)(self._derive_cipher)
-        self._cipher = self._get_cipher(self._salt)
+        self._get_ciphers = functools.lru_cache(_MAX_CACHED_CIPHERS)(self._derive_ciphers)
+        self._cipher = self._get_ciphers(self._salt)[0]
         self._nonces = itertools.count()
 
     def encode_cursor(self, cursor: Cursor, binding: Binding) -> bytes:
@@ -224,8 +229,10 @@ class CursorCodec:
         """Return a JSON string, since it becomes the body of a request whose content type is JSON."""
         return b'"%b"' % self._encrypt(msgspec.msgpack.encode(receipt), _RECEIPT_LABEL + binding.identity)
 
-    def _derive_cipher(self, salt: bytes) -> AESGCM:
-        return AESGCM(hmac.digest(self._secret, b"spotmesh cursor 2" + salt, "sha256"))
+    def _derive_ciphers(self, salt: bytes) -> list[AESGCM]:
+        return [
+            AESGCM(hmac.digest(secret, b"spotmesh cursor 2" + salt, "sha256")) for secret in self._secrets
+        ]
 
     def _encrypt(self, plaintext: bytes, associated_data: bytes) -> bytes:
         nonce = next(self._nonces).to_bytes(_NONCE_BYTES)
@@ -234,9 +241,10 @@ class CursorCodec:
         )
 
     def _decrypt(self, text: bytes, associated_data: bytes) -> bytes:
-        try:
+        with contextlib.suppress(ValueError):
             data = base64.urlsafe_b64decode(text)
             salt, nonce = data[:_SALT_BYTES], data[_SALT_BYTES : _SALT_BYTES + _NONCE_BYTES]
-            return self._get_cipher(salt).decrypt(nonce, data[_SALT_BYTES + _NONCE_BYTES :], associated_data)
-        except (InvalidTag, ValueError):
-            raise ApiError(*INVALID_CURSOR) from None
+            for cipher in self._get_ciphers(salt):
+                with contextlib.suppress(InvalidTag):
+                    return cipher.decrypt(nonce, data[_SALT_BYTES + _NONCE_BYTES :], associated_data)
+        raise ApiError(*INVALID_CURSOR)
