@@ -6,7 +6,7 @@ Answers with `logprobs`, `n: 2` or hidden reasoning ended with `stream_lost`, in
 **Cause.** An agent stopped a generation 3 s after its client's connection had ended, or 10 s after its worker's. Transports retry for 60 s.
 
 **Fix.** A detached answer runs for 75 s, which is as long as a finished one is retained. A replica at its rated streams still stops it after 3 s,
-but only if the client could have it continued elsewhere. The memory cap also takes the others last. How the connection ended no longer matters.
+but only if the client could have it continued elsewhere. The memory cap also takes the others last. [cuts-1](cuts-1-closed-stream-keeps-generating.md) has the exception.
 
 **Rejected.** Stopping every detached answer on a busy replica. That loses an admitted answer to make room for a new request, and replicas are busiest just after a failure.
 

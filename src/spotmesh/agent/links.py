@@ -48,7 +48,7 @@ class WorkerLink(Link[RouterMessage]):
             self._session.attach_stream(message)
         elif isinstance(message, Detach):
             self._replica.answers.record_settlement(message, self._session.outbox)
-            self._session.detach_stream(message.stream_id)
+            self._session.detach_stream(message.stream_id, is_worker_lost=False)
         elif isinstance(message, Abandon):
             if message.stream_id:
                 self._session.outbox.add_message(self._replica.answers.count_unrecorded_usage(message))

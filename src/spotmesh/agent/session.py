@@ -96,9 +96,9 @@ class WorkerSession:
         self._last_stream_id = attach.stream_id
         self._replica.answers.attach_answer(attach, self)
 
-    def detach_stream(self, stream_id: int) -> None:
+    def detach_stream(self, stream_id: int, *, is_worker_lost: bool) -> None:
         generation, answers = self.generations.get(stream_id), self._replica.answers
-        if not (generation and answers.detach_answer(generation.request)):
+        if not (generation and answers.detach_answer(generation.request, is_worker_lost=is_worker_lost)):
             self.cancel_stream(stream_id)
 
     def fail_stream(self, stream_id: int, error: Exception) -> None:
@@ -121,7 +121,7 @@ class WorkerSession:
             self._replica.streams_lost_at = time.monotonic()
         for stream_id, generation in list(self.generations.items()):
             with generation.isolate_errors():
-                self.detach_stream(stream_id)
+                self.detach_stream(stream_id, is_worker_lost=True)
         self.outbox.close()
         self._warm_outbox.close()
         self._replica.sessions.remove(self)

@@ -78,11 +78,40 @@ def test_answer_without_a_client_generates_only_for_its_grace_period(
         worker.session.generations[1].seal()
     for _ in range(3 * is_busy):
         other_worker.start_answer(b"", 20_000)
-    worker.session.close() if is_worker_lost else worker.session.detach_stream(1)
+    plane.loop.run_for(retention.CURSOR_DELIVERY_S + 0.1)
+    worker.session.close() if is_worker_lost else worker.session.detach_stream(1, is_worker_lost=False)
     plane.loop.run_for(grace_s - 0.1)
     assert replica.stream_count == 1 + 3 * is_busy
     plane.loop.run_for(SWEEP_S)
     assert (replica.stream_count, len(replica.answers), replica.answers.size) == (3 * is_busy, 0, 0)
+
+
+@pytest.mark.parametrize(
+    ("age_s", "is_resume", "is_sealed", "is_attached", "is_stopped"),
+    [
+        (0.5, False, False, False, True),
+        (0.5, False, True, False, True),
+        (0.5, False, True, True, False),
+        (10, True, False, False, True),
+        (10, True, False, True, False),
+        (10, True, True, False, False),
+    ],
+)
+def test_answer_stops_soon_if_its_client_may_have_closed_without_its_cursor(
+    plane, age_s, is_resume, is_sealed, is_attached, is_stopped
+):
+    worker = Worker(plane)
+    worker.start_answer(b"a", 20_000)
+    generation = worker.session.generations[1]
+    generation.request.is_resume = is_resume
+    if is_sealed:
+        generation.seal()
+    plane.loop.run_for(age_s)
+    if is_attached:
+        worker.attach_answer(b"a")
+    worker.session.detach_stream(generation.request.stream_id, is_worker_lost=False)
+    plane.loop.run_for(RECONNECT_GRACE_S + SWEEP_S)
+    assert plane.replicas[0].stream_count == (not is_stopped)
 
 
 def test_attach_ends_the_grace_period(plane):

@@ -24,6 +24,8 @@ from spotmesh.protocol.frames import (
 )
 from spotmesh.protocol.usage import count_transcript_usage
 
+CURSOR_DELIVERY_S = 1.5
+"""A round trip to the client, and the time in which a router notices that its connection has closed."""
 DRAIN_RETENTION_S = 30.0
 """A drain is billed, so it waits only for the ledger's commit timeout and a few reconnects."""
 MAX_RETAINED_BYTES = 256 << 20
@@ -61,6 +63,18 @@ class _Answer:
         """Its client can have it continued, or started again, on another replica."""
         is_streaming = self.generation is not None and self.generation.request.is_streaming
         return self.recorder.is_continuable or not is_streaming
+
+    def may_lack_cursor(self, now: float) -> bool:
+        """A client that closes before it has read this answer's cursor cannot cancel it.
+
+        An application that has paused may read a resume's cursor at any later time.
+        """
+        if self.generation is None or self.attach_number:
+            return False
+        is_new = now - self.generation.received_at < CURSOR_DELIVERY_S
+        return (is_new and not self.generation.request.is_resume) or (
+            self.generation.request.is_resume and self.survives_stop
+        )
 
 
 class AnswerStore:
@@ -162,7 +176,7 @@ class AnswerStore:
         )
         return Abandoned(abandon.stream_id, usage, usage.completion_tokens - client_count)
 
-    def detach_answer(self, request: Start) -> bool:
+    def detach_answer(self, request: Start, *, is_worker_lost: bool) -> bool:
         """Let the generation run without a worker. Return False if no client can reconnect to it."""
         if (answer := self._running.get(request.handle)) is None or not answer.is_replayable:
             return False
@@ -170,7 +184,9 @@ class AnswerStore:
             answer.has_owner, answer.sent_size = False, len(answer.recorder.get_transcript())
         self._move_answer(answer, self, next(self._stream_ids))
         now = self._get_time()
-        answer.busy_deadline, answer.deadline = now + RECONNECT_GRACE_S, now + RETENTION_S
+        is_brief = not is_worker_lost and answer.may_lack_cursor(now)
+        answer.busy_deadline = now + RECONNECT_GRACE_S
+        answer.deadline = answer.busy_deadline if is_brief else now + RETENTION_S
         return True
 
     def abandon_answer(self, handle: bytes) -> None:
