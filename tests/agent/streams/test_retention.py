@@ -210,3 +210,16 @@ def test_cursor_allows_one_first_continuation_and_only_of_an_answer_that_the_ser
     assert list_causes(b"lost before a slow reconnect", False) == ["not_retained", "continued"]
     plane.loop.run_for(1)
     assert list_causes(b"lost long ago", False) == ["expired"] * 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="cuts-1: an early reset looks like a cancellation"
+)
+def test_answer_that_cannot_move_survives_an_outage_at_its_start(plane):
+    worker = Worker(plane)
+    worker.start_answer(b"a", 20_000)
+    worker.session.generations[1].seal()
+    plane.loop.run_for(1)
+    worker.session.detach_stream(1, is_worker_lost=False)
+    plane.loop.run_for(6)
+    assert isinstance(worker.attach_answer(b"a"), Attached)

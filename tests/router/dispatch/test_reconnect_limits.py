@@ -257,3 +257,13 @@ async def test_routers_accept_the_cursors_and_receipts_of_every_admin_token(
             assert client.response.has_new_receipt
             await client.run_single_exchange(pair.first)
         assert client.response.is_complete == is_accepted
+
+
+async def test_stream_that_is_cancelled_through_another_worker_does_not_count_as_failed(tmp_path):
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], **NO_STALL_OPTIONS) as pair:
+        _, exchange, _ = await begin_answer(pair, engine)
+        (stream,), outcomes = pair.first.dispatcher.streams, []
+        stream._usage_recorder = SimpleNamespace(record_stream=lambda _, *outcome: outcomes.append(outcome))
+        pair.plane.replicas[0].replica.answers.abandon_answer(stream.handle)
+        await exchange
+        assert outcomes == [("cancelled", None)]

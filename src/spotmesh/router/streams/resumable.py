@@ -304,6 +304,13 @@ class ResumableStream(EnvelopeStream):
         if not (may_retry and self.release_client()):
             super()._handle_commit_verdict(verdict)
 
+    def _end_with_error(self, error: ApiError) -> None:
+        """A cancellation or a reconnect that reaches another worker ends this exchange like a hang-up."""
+        if error.code == errors.create_superseded_error().code:
+            self._end("cancelled")
+        else:
+            super()._end_with_error(error)
+
     def _unregister_handle(self) -> None:
         """The presented cursor stays registered, so that it has only one continuation per worker."""
         if not self.attach_number:
