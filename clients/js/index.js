@@ -10,6 +10,8 @@ const RETRY_HEADER = "x-stainless-retry-count";
 const RESUMABLE_PATH = /\/(completions|responses|messages)\/?$/;
 const TRANSFER_HEADERS = [RESUME_HEADER, "transfer-encoding", "content-length", "content-encoding", "connection"];
 const CANCEL_TIMEOUT_MS = 1_000;
+/** A request that cannot resume gets no heartbeats, and a router replies to it within this time. */
+const MAX_REPLY_DELAY_MS = 10_000;
 
 export class StreamCutError extends Error {
   name = "StreamCutError";
@@ -193,7 +195,8 @@ export function createResumingFetch({
     if (/^(data|blob):/.test(input)) return baseFetch(input, init);
     const request = new Request(input, init);
     if (isResumable(request) || routers.size > 1) {
-      return fetchWithDriver(request, init, baseFetch, routers, { silenceTimeoutMs, reconnectTimeoutMs });
+      const timeouts = { silenceTimeoutMs: silenceTimeoutMs + (isResumable(request) ? 0 : MAX_REPLY_DELAY_MS), reconnectTimeoutMs };
+      return fetchWithDriver(request, init, baseFetch, routers, timeouts);
     }
     // This request can neither resume nor fail over.
     const body = request.body ? await request.arrayBuffer() : undefined;

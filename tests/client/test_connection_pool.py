@@ -6,6 +6,7 @@ import httpx
 import httpx2
 import pytest
 
+from spotmesh.client.call_limiter import PROBE_DELAY_S, CallLimiter
 from tests.client.test_close import StreamReader
 from tests.support.data_plane import wait_until
 from tests.support.router_pair import start_router_pair
@@ -33,6 +34,7 @@ def create_reader(library, is_async, pair):
 @pytest.mark.parametrize("is_async", [True, False])
 async def test_reconnect_does_not_wait_behind_a_new_request(tmp_path, monkeypatch, library, is_async):
     monkeypatch.setattr("spotmesh.agent.streams.retention.RECONNECT_GRACE_S", 1000)
+    monkeypatch.setattr("spotmesh.client.call_limiter.PROBE_DELAY_S", 1000)
     engine = ScriptedEngine(lambda generation: generation.add_text("one"))
     async with start_router_pair(tmp_path, engines=[engine], **NO_STALL_OPTIONS) as pair:
         reader = create_reader(library, is_async, pair)
@@ -67,3 +69,15 @@ async def test_new_request_waits_only_for_the_callers_pool_timeout(tmp_path, is_
         assert (await reader.open_stream())[0].status_code == 200
         assert not pair.second.dispatcher.streams
         await reader.call_method(reader.client, "close")
+
+
+@pytest.mark.parametrize("is_reconnecting", [True, False])
+def test_pool_is_measured_again_unless_a_call_is_reconnecting(is_reconnecting):
+    limiter = CallLimiter()
+    assert limiter.try_acquire(0) and limiter.try_acquire(0)
+    limiter.release(0, is_pool_full=True)
+    assert not limiter.try_acquire(PROBE_DELAY_S / 2)
+    if is_reconnecting:
+        limiter.disconnected_calls.add("call")
+    results = [limiter.try_acquire(PROBE_DELAY_S + delay_s) for delay_s in (0, 0, 1)]
+    assert results == [not is_reconnecting, False, not is_reconnecting]

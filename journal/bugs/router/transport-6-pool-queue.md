@@ -7,7 +7,7 @@
 **Cause.** The pool's queue is first in, first out. It gave each broken connection's slot to a waiting new request before the reconnect had asked for it. The replica stopped the generation meanwhile.
 
 **Fix.** A new call never enters the pool's queue: its first exchange has a pool timeout of 0. If that expires, `CallLimiter` takes the number of open calls as the pool's size, and further calls wait outside until a call has ended.
-So a call keeps its slot across exchanges, which also covers receipts and cancel requests. The size is forgotten whenever no call is open. The caller's pool timeout still bounds the wait, and no router is blamed for it.
+So a call keeps its slot across exchanges, which also covers receipts and cancel requests. After 2 s, one more call at a time tries the pool, but never while a call is between two exchanges. The caller's pool timeout still bounds the wait, and no router is blamed for it.
 The guide's recipe now lifts the limit too.
 
 **Not kept.** By reasoning.
@@ -19,6 +19,11 @@ The guide's recipe now lifts the limit too.
 | A short pool timeout for reconnects | The reconnect fails sooner, but still gets no connection. |
 
 **Cost.** While the pool is full, a waiting call polls every 50 ms, and waiting calls start in no particular order. Without a limit, which is the default, nothing waits.
-If other clients share the inner transport, the measured size can be too small until this transport is idle once.
+If other requests share the pool, the measured size can be too small for 2 s. A probe at the very moment of a cut can still take one call's connection.
+
+**A failed first version (cuts-2).** It kept the size until no call was open. I had seen that a shared pool could make it too small, and thought that rare. An independent model tester needed only one burst of `count_tokens`, which bypasses the limiter with one URL:
+3 of 20 connections stayed in use, and half of the calls timed out.
+
+**A failed second version** let all waiting calls try the pool once the size was 2 s old, and postponed that at each reconnect. In the original script, at a load average of 128, two streams lost their connections to such calls and paused for up to 21.7 s.
 
 **Tests.** `tests/client/test_connection_pool.py`. The tester's script, with the old recipe, and its control pass on real processes.

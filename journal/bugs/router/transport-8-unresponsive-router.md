@@ -13,6 +13,9 @@ The three simpler loops are deleted: with several routers, every request uses `R
 
 **Not kept.** Preferring the source to any router that failed recently, as the tester suggested. By reasoning: every cut counts as a failure, so after two cuts the transport would keep returning to a router that had ended the exchange on purpose. A router that refuses connections costs no time to ask.
 
-**Cost.** With several routers, a count that takes over 1.75 s is sent again, with doubling timeouts, and each request counts toward the key's request limit.
+**A failed first version (cuts-4).** It gave such requests the head timeout of an answer, 1.75 s, which assumes heartbeats. An independent model tester showed that a count of 4 s was then sent three times, took 9.4 s, and marked healthy routers as failed.
+They now have the router's own 10 s more. If the caller's read timeout ends first, the router is still recorded as failed, so that the SDK's retry goes elsewhere.
+
+**Cost.** The first count that meets a frozen router waits 11.75 s.
 
 **Tests.** `test_reconnect_returns_to_its_router_before_it_asks_one_that_has_timed_out` and `tests/client/test_plain_requests.py`, which also runs in Node. Both fail on 0.4.0. The testers' scripts and their controls pass on real processes.

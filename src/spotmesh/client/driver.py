@@ -26,7 +26,12 @@ from spotmesh.client.call import Exchange, ResumableCall
 from spotmesh.client.call_limiter import CallLimiter
 from spotmesh.client.response import Reply
 from spotmesh.client.routers import RouterPool
-from spotmesh.protocol.envelope import RECONNECT_TIMEOUT_S, RESUME_HEADER, SILENCE_TIMEOUT_S
+from spotmesh.protocol.envelope import (
+    MAX_REPLY_DELAY_S,
+    RECONNECT_TIMEOUT_S,
+    RESUME_HEADER,
+    SILENCE_TIMEOUT_S,
+)
 
 if TYPE_CHECKING:
     from httpx2 import Request, Response
@@ -36,7 +41,6 @@ RETRY_HEADER = "X-Stainless-Retry-Count"
 """The SDKs' mark of a retry. Routers do not count such a request as new demand."""
 RESUMABLE_PATHS = ("/completions", "/responses", "/messages")
 CANCEL_TIMEOUT_S = 1.0
-POOL_POLL_INTERVAL_S = 0.05
 UPLOAD_PART_BYTES = 32 << 10
 ERROR_EVENT_MESSAGE = "the stream ended with an error event"
 _ENVELOPE_HEADERS = (RESUME_HEADER.lower(), "transfer-encoding", "content-length", "connection")
@@ -144,7 +148,7 @@ class CallDriver:
         """By the caller, from any thread or task."""
         self.cancelled_cursor = ""
         """A router has received the cancel request for it."""
-        self._request, self._limiter = request, settings.limiter
+        self._request, self._routers, self._limiter = request, settings.routers, settings.limiter
         self._has_reservation = False
         self._exchange_count = 0
         self._headers = {"Accept-Encoding": "identity"}
@@ -152,7 +156,8 @@ class CallDriver:
             self._headers[ID_HEADER] = request.headers.get(ID_HEADER) or create_request_id()
         self._response_headers: dict[str, str] = {}
         timeouts = request.extensions.get("timeout", {})
-        self._output_deadline = time.monotonic() + (timeouts.get("read") or math.inf)
+        self._read_timeout_s = timeouts.get("read") or math.inf
+        self._output_deadline = time.monotonic() + self._read_timeout_s
         self._pool_deadline = time.monotonic() + (
             math.inf if timeouts.get("pool") is None else timeouts["pool"]
         )
@@ -168,6 +173,8 @@ class CallDriver:
         exchange: Exchange = self._exchange
         timeouts = dict.fromkeys(("write", "read"), exchange.head_timeout_s)
         timeouts["connect"] = exchange.connect_timeout_s
+        if not is_resumable(self._request):
+            timeouts["read"] = min(timeouts["read"] + MAX_REPLY_DELAY_S, self._read_timeout_s)
         self._exchange_count += 1
         if self._exchange_count == 1:
             timeouts["pool"] = 0
@@ -176,7 +183,7 @@ class CallDriver:
 
     def reserve_connection(self) -> bool:
         """Return whether the exchange may be sent. Otherwise call check_pool_wait(), wait, and ask again."""
-        self._has_reservation = self._has_reservation or self._limiter.try_acquire()
+        self._has_reservation = self._has_reservation or self._limiter.try_acquire(time.monotonic())
         return self._has_reservation
 
     def check_pool_wait(self) -> None:
@@ -188,12 +195,14 @@ class CallDriver:
         raise self.library.PoolTimeout("no connection within the pool timeout", request=self._request)
 
     def release_connection(self, *, is_pool_full: bool = False) -> None:
+        self._limiter.disconnected_calls.discard(self)
         if self._has_reservation:
             self._has_reservation = False
-            self._limiter.release(is_pool_full=is_pool_full)
+            self._limiter.release(time.monotonic(), is_pool_full=is_pool_full)
 
     def accept_head(self, response: Response) -> bool:
         """Return whether the body is for feed_data(). Otherwise pass the whole of it to set_reply()."""
+        self._limiter.disconnected_calls.discard(self)
         if RESUME_HEADER not in response.headers:
             return False
         self._response_headers = self._response_headers or _get_plain_headers(response)
@@ -227,8 +236,12 @@ class CallDriver:
 
     def end_exchange(self) -> bool:
         """Return whether another exchange follows."""
+        self._limiter.disconnected_calls.add(self)
         if self._has_reservation and not self.should_stop() and self.call.end_exchange(time.monotonic()):
             return True
+        if self._has_reservation and self.error and self.is_overdue():
+            # The caller's own retry must not wait for the same router.
+            self._routers.record_failure(self.call.router_url, time.monotonic())
         self.release_connection()
         response = self.call.response
         if self.call.conflict and not (response.has_ended or response.cursor or self.should_stop()):

@@ -13,8 +13,8 @@ from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 import anyio
 
+from spotmesh.client.call_limiter import POOL_POLL_INTERVAL_S
 from spotmesh.client.driver import (
-    POOL_POLL_INTERVAL_S,
     CallDriver,
     TransportSettings,
     create_stream_type,

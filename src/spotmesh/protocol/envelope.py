@@ -48,5 +48,7 @@ BLOCK_END = b"\n\n"
 HEARTBEAT_INTERVAL_S = 0.4
 """A response gets an empty comment before it has been silent for two intervals."""
 SILENCE_TIMEOUT_S = 1.75
+MAX_REPLY_DELAY_S = 10.0
+"""A request that cannot resume gets no heartbeats, and a router replies to it within this time."""
 RECONNECT_TIMEOUT_S = 60.0
 """On a congested path, the doubling timeouts alone take half of this before an exchange can succeed."""
