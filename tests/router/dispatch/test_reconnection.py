@@ -17,7 +17,7 @@ from spotmesh.router.streams.stream import State
 from spotmesh.sim.tokens import count_prompt_tokens
 from tests.support.data_plane import MODEL, OTHER_API_KEY, format_request, get_expected_text, wait_until
 from tests.support.router_pair import ManualClient, start_router_pair
-from tests.support.scripted_engine import ScriptedEngine
+from tests.support.scripted_engine import NO_STALL_OPTIONS, ScriptedEngine
 
 FIELDS = {"prompt": "hello", "max_tokens": 100, "stream": True, "stream_options": {"include_usage": True}}
 EXPECTED_TEXT = get_expected_text("hello", 100)
@@ -106,7 +106,7 @@ async def test_reconnect_to_the_same_worker_ends_the_earlier_exchange(tmp_path):
 
 
 async def test_reattached_stream_takes_the_claim_once_its_previous_router_has_lost_it(tmp_path):
-    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()]) as pair:
+    async with start_router_pair(tmp_path, engines=[engine := ScriptedEngine()], **NO_STALL_OPTIONS) as pair:
         client, exchange, generation = await begin_answer(pair, engine)
         generation.expect_silence()
         pair.first.dispatcher.resumer.handle_cut = lambda *_: None
