@@ -70,7 +70,7 @@ async def test_host_forwards_a_reload_to_an_agent_that_is_still_starting(tmp_pat
         await asyncio.wait([task])
 
 
-def test_etcd_reads_only_files_that_a_reload_has_accepted(config, authority):
+def test_etcd_reads_only_files_that_a_reload_has_accepted(config, authority, caplog):
     tls, new = config.security.tls, authority.issue_node_certificate("new", [])
     copies = CertificateCopies(load_certificate(tls))
     old_content = Path(copies.key_pair.path).read_bytes()
@@ -81,6 +81,10 @@ def test_etcd_reads_only_files_that_a_reload_has_accepted(config, authority):
     reload_certificates()
     new_contents = [Path(path).read_bytes() for path in astuple(new)[:2]]
     assert Path(copies.key_pair.path).read_bytes() == b"\n".join(new_contents)
+    assert "restarts" not in caplog.text
+    Path(tls.ca_file).write_text(Path(tls.ca_file).read_text() * 2)
+    reload_certificates()
+    assert "reaches etcd only when this member restarts" in caplog.text
 
 
 async def test_controller_exports_the_expiry_that_an_agent_reports(config):

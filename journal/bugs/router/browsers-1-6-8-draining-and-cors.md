@@ -16,4 +16,4 @@
 
 **Cost.** During a drain, each agent-check reads the start of `/proc/net/tcp`. A request with `sec-fetch-mode` has one more dictionary lookup.
 
-**Tests.** `tests/router/dispatch/test_api.py`, `tests/router/process/test_supervisor.py`, `tests/deploy/test_proxy_endings.py` and `tests/client/test_proxy.py`.
+**Tests.** `tests/router/dispatch/test_api.py`, `tests/router/http/test_connection.py`, `tests/router/process/test_supervisor.py`, `tests/deploy/test_proxy_endings.py` and `tests/client/test_proxy.py`.

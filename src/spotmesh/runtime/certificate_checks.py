@@ -82,6 +82,9 @@ def check_replacement(loaded: LoadedCertificate, files: CertificateFiles) -> Non
     """Raise ConfigError unless files can take the place of loaded.files in the running process."""
     from cryptography import x509
 
+    if files.authorities is None:
+        check_certificate(files, files.paths[0])
+        return
     old_leaf, new_leaf = (_parse_certificates(each.chain)[0] for each in (loaded.files, files))
     old_names = [
         name
@@ -89,7 +92,7 @@ def check_replacement(loaded: LoadedCertificate, files: CertificateFiles) -> Non
         if isinstance(extension.value, x509.SubjectAlternativeName)
         for name in extension.value.get_values_for_type(x509.DNSName)
     ]
-    check_certificate(files, files.paths[0], loaded.required_hosts | {STORE_ACCESS_NAME} & set(old_names))
+    check_certificate(files, files.paths[0], loaded.required_hosts | ({STORE_ACCESS_NAME} & set(old_names)))
     # Links reload their contexts in place, and OpenSSL keeps one certificate for each type of key.
-    if files.authorities is not None and type(new_leaf.public_key()) is not type(old_leaf.public_key()):
+    if type(new_leaf.public_key()) is not type(old_leaf.public_key()):
         raise ConfigError(f"{files.paths[1]} has another type of key, which requires a restart")

@@ -233,7 +233,11 @@ async def test_stopping_worker_finishes_its_streams_and_accepts_no_connection(tm
 
 @pytest.mark.parametrize(
     ("headers", "expected_header"),
-    [("", b"Connection: close"), ("Sec-Fetch-Mode: cors\r\n", b"Keep-Alive: timeout=1")],
+    [
+        ("", b"Connection: close"),
+        ("Sec-Fetch-Mode: cors\r\n", b"Keep-Alive: timeout=1"),
+        ("Sec-Fetch-Mode: cors\r\nSec-Fetch-Site: cross-site\r\n", b"Connection: close"),
+    ],
 )
 async def test_draining_worker_announces_a_close_in_a_way_that_hides_no_cut(
     tmp_path, headers, expected_header

@@ -217,3 +217,16 @@ async def test_slow_upload_that_keeps_its_rate_outlasts_the_request_timeout():
         await wait_until(lambda: connection in server.pending)
         connection.respond_error(ApiError(400, "answered", ""))
         assert server.events == ["answered"]
+
+
+async def test_client_that_ignores_the_short_timeout_is_asked_to_close():
+    async with start_server() as server:
+        request = b"GET / HTTP/1.1\r\nSec-Fetch-Mode: cors\r\n\r\n"
+        client, connection = await server.open_request(request)
+        connection.request_reconnect()
+        assert connection.announce_last_stream() == b"Keep-Alive: timeout=1\r\n"
+        connection.end_response(b"end")
+        client.sendall(request)
+        await wait_until(lambda: len(server.pending) == 2)
+        connection.request_reconnect()
+        assert connection.announce_last_stream() == b"Connection: close\r\n"

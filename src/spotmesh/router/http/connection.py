@@ -65,6 +65,7 @@ class HttpConnection(RequestReader):
     __slots__ = (
         "_application",
         "_asks_to_reconnect",
+        "_fetch_close_header",
         "_has_eof",
         "_has_stream_head",
         "_is_fetch_client",
@@ -93,6 +94,7 @@ class HttpConnection(RequestReader):
         self._keeps_alive = True
         self._asks_to_reconnect = False
         self._has_stream_head = self._has_eof = self._is_fetch_client = False
+        self._fetch_close_header = b"Keep-Alive: timeout=1\r\n"
         self._probe_count = 0
         """The writes for the current request that would have drawn a reset since the EOF."""
         self._progress: ReadProgress | None = None
@@ -134,7 +136,9 @@ class HttpConnection(RequestReader):
             return request.response_headers
         # After "Connection: close", Node's fetch takes a cut stream for a whole one. It also drops a
         # connection whose keep-alive timeout is this short.
-        close_header = b"Keep-Alive: timeout=1\r\n" if self._is_fetch_client else CONNECTION_CLOSE
+        close_header = self._fetch_close_header if self._is_fetch_client else CONNECTION_CLOSE
+        # A client that sends another request has ignored that timeout.
+        self._fetch_close_header = CONNECTION_CLOSE
         return request.response_headers + close_header
 
     def respond(self, status: int, body: bytes, headers: bytes = b"") -> None:
@@ -299,7 +303,11 @@ class HttpConnection(RequestReader):
         if not request.reserve_memory(budget, len(request.body)):
             request.error = OUT_OF_MEMORY
         self._keeps_alive = request.keeps_alive and request.version == "1.1"
-        self._has_stream_head, self._is_fetch_client = False, b"sec-fetch-mode" in request.headers
+        self._has_stream_head = False
+        # Browsers send both headers.
+        self._is_fetch_client = (
+            b"sec-fetch-mode" in request.headers and b"sec-fetch-site" not in request.headers
+        )
         self._probe_count = 0
         if not self._progress:
             self.deadline = NO_DEADLINE

@@ -1,7 +1,11 @@
 """etcd's copies of the supervisor's certificate. etcd reads its files again for every handshake."""
 
+import logging
+
 from spotmesh.runtime.loaded_certificate import LoadedCertificate
 from spotmesh.runtime.memory_file import MemoryFile
+
+logger = logging.getLogger(__name__)
 
 
 class CertificateCopies:
@@ -19,4 +23,6 @@ class CertificateCopies:
     def _write_files(self) -> None:
         files = self._certificate.files
         self.key_pair.replace_content(files.chain + b"\n" + files.key)
+        if self.authorities.read_content() not in (b"", files.authorities):
+            logger.warning("the change of %s reaches etcd only when this member restarts", files.paths[2])
         self.authorities.replace_content(files.authorities or b"")
