@@ -32,3 +32,4 @@ A wider range of counts was rejected too: closing a message and opening another 
 **Cost.** A few more probes at the start. A stream that needs a replay waits for `stall_timeout_s` on a silent replica, where one with a penalty moved after about a second. Routers of 0.4.0 still move it early.
 
 **Test.** `tests/agent/http_engine/test_templates.py`, `tests/controller/status/test_resumability.py`, and `test_stream_that_needs_a_replay_leaves_a_stalled_replica_only_at_its_timeout` in `tests/router/streams/test_failure_limits.py`.
+The tests of continuing and of replaying failed before. The original script and its control pass. On a real service with `--reasoning-format none`, the status had the warning, and a stream survived a killed engine by a replay.

@@ -46,3 +46,4 @@ Both engines were otherwise idle. Under load, more replays will differ, and end 
 **Other options.** Not built: a transcript and a request per choice. It is possible, but a new feature.
 
 **Cost.** Where no replay repeats the answer, the client must retry. A deterministic stream that passes through has a checksum per field in each transcript entry.
+In five alternating runs on a busy machine, an event with `logprobs` took 9.7 to 24.2 µs before (median 14.5), and 19.8 to 34.0 µs after (21.5).

@@ -19,4 +19,4 @@ The hold moved two cuts of the vLLM recording, whose continuations were recorded
 
 **Other options.** Keeping the token in the prompt, and delivering its rest: the parser would miss the start of a tag that spans several tokens. Holding until the next word, as without token IDs: that is longer, and the IDs make it unnecessary.
 
-**Cost.** With tools on vLLM, punctuation arrives one token later.
+**Cost.** With tools on vLLM, punctuation arrives one token later. In five alternating runs on a busy machine, a token took 15.4 to 28.1 µs in the agent before (median 20.2), and 17.3 to 31.8 µs after (20.2).

@@ -281,6 +281,7 @@ class HttpEngine:
         for generation in list(self._tasks):
             self.cancel(generation)
         await asyncio.gather(*tasks, return_exceptions=True)
+        self._kv_monitor.close()
         await self._client.session.close()
         await self._process.stop()
 

@@ -245,7 +245,7 @@ class Exchange:
         relay = StreamRelay(
             self._answer, self._traits, generation.record_activity, generation.record_work, opening
         )
-        if opening and self._traits.continues_token_ids:
+        if opening and self._traits.continues_token_ids and self._traits.has_tokenizer:
             gate = OpeningGate(
                 self._client, self._traits, opening, relay.handle_payload, generation.record_activity
             )

@@ -86,6 +86,10 @@ class KvMonitor:
         self._has_metrics = parse_kv_share(metrics) is not None
         self._declared_tokens, self._inferred_tokens = parse_kv_capacity(metrics), None
 
+    def close(self) -> None:
+        for abort in self._aborts_by_message.values():
+            abort.verdict.cancel()
+
     async def fetch_used_share(self) -> float | None:
         return parse_kv_share(await self._fetch_metrics(METRICS_TIMEOUT_S)) if self._has_metrics else None
 
