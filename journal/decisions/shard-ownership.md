@@ -34,7 +34,7 @@ Two recoveries that run at once could then make a live child obsolete, so it is 
 `tests/ledger/test_operator_sequences.py` runs the real servers, the routers' client, the agents' backups and both commands in virtual time. Stores and links are simulated. After each step it sends new IDs and replays all earlier ones,
 also through a new router that cannot reach shard 0. After the last step, it runs the commands that the processes name, until every listed shard serves.
 
-Its UUIDv7 IDs are dated 59.95 s ahead. They pass a fence at once, so no sequence waits a minute, and they are the first that a misdated fence lets through. A sequence takes about 0.15 s of one core.
+Its UUIDv7 IDs are dated 59.95 s ahead. They pass a fence at once, so no sequence waits a minute, and they are the first that a misdated fence lets through. A sequence takes 0.15 to 0.3 s of one core.
 
 | Part | Size | On 0.4.0 | Now |
 | --- | --- | --- | --- |

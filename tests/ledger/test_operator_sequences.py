@@ -46,7 +46,7 @@ SHORT_STEPS = [
     "stop_control_store",
     "erase_control_store",
 ]
-PART_COUNT = 2
+PART_COUNT = 4
 SEEDED_STEP_COUNT = 12
 SEEDS_PER_TEST = 40
 
