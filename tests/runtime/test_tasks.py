@@ -15,6 +15,7 @@ FUNCTIONS_THAT_READ_THEIR_TASKS = {
     "agent/http_engine/endings.py rule_out_shutdown",
     "agent/http_engine/engine.py start",
     "agent/http_engine/engine.py wait_until_failed",
+    "agent/http_engine/kv_monitor.py detect_shared_abort",
     "agent/http_engine/profiler.py _run_until_set",
     "agent/service.py run",
     "cli/profile.py _start_engine",

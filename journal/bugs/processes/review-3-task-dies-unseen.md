@@ -18,7 +18,7 @@ The ledger's state machines are essential because a crash is the failure that th
 
 **A failed attempt.** The wrapper first awaited the loop in its own task, and read `cancelling()` to tell a cancellation from a failure. In Python 3.11, a `TaskGroup` whose child fails leaves that count raised. So every loop that contains a group would have ended for good at its first failure. A test showed it, and each attempt now has a task of its own.
 
-**Rejected.** Banning `asyncio.create_task` in ruff. Eighteen functions do read their tasks, and would each need a `noqa`. A test lists them instead, and fails for any other.
+**Rejected.** Banning `asyncio.create_task` in ruff. About twenty functions do read their tasks, and would each need a `noqa`. A test lists them instead, and fails for any other.
 
 **Cost.** None on the per-token path. An etcd call has one more done callback.
 
