@@ -99,3 +99,16 @@ async def test_slot_credential_reaches_the_controller_and_leaves_the_environment
     async with start_agent(tmp_path) as (controller, _):
         assert controller.report.slot_credential == "credential"
         assert service.SLOT_CREDENTIAL_VARIABLE not in os.environ
+
+
+async def test_notice_that_arrives_with_the_shutdown_is_reported_before_the_drain(tmp_path):
+    async def read_notice():
+        return 30
+
+    reports = []
+    async with start_agent(tmp_path) as (controller, machine):
+        controller.handle_message = reports.append
+        # As with a provider that polls, only a new call sees the notice in time.
+        machine.wait_for_notice = read_notice
+    await wait_until(lambda: any(report.state == "draining" for report in reports))
+    assert all(report.notice_remaining_s for report in reports if report.state == "draining")

@@ -6,6 +6,7 @@ import pytest
 
 from spotmesh.protocol.slots import Offering
 from tests.support.azure import account
+from tests.support.azure.fake import load_azure_config
 from tests.support.documents import set_value
 
 GUIDE = (Path(__file__).parents[2] / "docs/how-to/azure.md").read_text()
@@ -58,6 +59,12 @@ async def test_account_with_the_guides_roles_passes_and_is_only_read(azure):
             "zones 1",
         ),
         (account.SKUS_PATH, "0.capabilities.1.value", "False", "not sold as spot"),
+        (
+            account.SKUS_PATH,
+            "1.capabilities.1",
+            {"name": "TrustedLaunchDisabled", "value": "True"},
+            "not support TrustedLaunch",
+        ),
         (account.USAGES_PATH, "1.limit", 10, "quota 'lowPriorityCores vCPUs'"),
         (account.USAGES_PATH, "2.limit", 24, f"quota '{account.FAMILY} vCPUs'"),
     ],
@@ -90,3 +97,13 @@ async def test_missing_permission_is_named(azure):
 async def test_denial_fails_only_if_controllers_need_the_call(azure, path, expected):
     azure.errors = {path: (403, "AuthorizationFailed")}
     assert (await list_problems(azure)).startswith(expected)
+
+
+@pytest.mark.parametrize("security_type", ["TrustedLaunch", "Standard"])
+async def test_managed_image_needs_the_standard_security_type(azure, tmp_path, security_type):
+    image_id = f"{account.COMPUTE_PATH}/images/replica"
+    properties = {"provisioningState": "Succeeded", "storageProfile": {}}
+    azure.documents[image_id] = {"location": account.LOCATION, "properties": properties}
+    options = {"image_id": image_id, "security_type": security_type}
+    azure.config = load_azure_config(tmp_path / "managed", azure.address, **options)
+    assert ("does not support TrustedLaunch" in await list_problems(azure)) == (security_type != "Standard")

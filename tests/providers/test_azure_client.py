@@ -299,3 +299,11 @@ def test_fake_rejects_what_the_schema_lacks():
     for properties in {"evictionPolicy": "Stop"}, {"eviction": "Delete"}, {"storageProfile": {"osDisk": {}}}:
         with pytest.raises(ValueError, match=r"body\.properties"):
             validate_value({"location": "eastus", "properties": properties})
+
+
+async def test_machine_that_is_stopped_during_its_creation_is_still_provisioning(azure):
+    azure.operation_duration_s, provider = 1000, azure.create_provider()
+    identity = (await provider.launch_machine(LaunchRequest(secrets.token_hex(26), SPOT, "1"))).identity
+    azure.vms[azure.created_names[-1]].power_state = "stopped"
+    machine = await provider.get_machine(identity)
+    assert (machine.is_provisioning, machine.is_stopped) == (True, False)

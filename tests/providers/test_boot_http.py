@@ -4,7 +4,7 @@ import pytest
 from aiohttp import web
 
 from spotmesh.config.base import ConfigError
-from spotmesh.providers.boot_http import fetch_resource
+from spotmesh.providers.boot_http import RETRY_DELAYS_S, fetch_resource
 from tests.support.ec2 import CLOSED_ADDRESS, serve_on_loopback
 
 
@@ -34,3 +34,7 @@ async def test_missing_resource_is_none():
 async def test_denial_and_last_error_are_named(statuses):
     with pytest.raises(ConfigError, match=f"/item failed: status {statuses[-1]}: true"):
         await fetch_with_statuses(list(statuses))
+
+
+def test_retries_outlast_the_70_s_in_which_azure_may_answer_410():
+    assert sum(RETRY_DELAYS_S) > 70

@@ -289,3 +289,26 @@ async def test_unreachable_endpoint_is_an_unknown_outcome(tmp_path):
 def test_invalid_options_are_named(tmp_path, changes, options, message):
     with pytest.raises(ConfigError, match=message):
         create_cloud_provider(load_ec2_config(tmp_path, changes, **options), "east")
+
+
+async def test_instance_without_visible_tags_keeps_its_slot(ec2):
+    provider = ec2.create_provider()
+    identity = (await launch_instance(provider)).identity
+    ec2.body_replacements = {b"spotmesh-": b"hidden-"}
+    assert (await provider.get_machine(identity)).identity == identity
+
+
+async def test_rejected_key_is_read_again(ec2, monkeypatch):
+    async def record_key(request):
+        keys.append(request.headers["Authorization"].split("=")[1].partition("/")[0])
+        return ec2._create_error(401, "AuthFailure")
+
+    keys = []
+    async with serve_on_loopback(record_key) as address:
+        ec2.options = replace(ec2.options, endpoint_url=f"http://{address}")
+        provider = ec2.create_provider()
+        for key in "old", "new":
+            monkeypatch.setenv("AWS_ACCESS_KEY_ID", key)
+            with pytest.raises(RequestDeniedError):
+                await provider.list_machines()
+    assert keys == ["old", "new"]

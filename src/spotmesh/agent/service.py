@@ -29,6 +29,7 @@ CONFIRMATION_TIMEOUT_S = 45.0
 """Leaves 15 s for the termination, so that no machine runs untracked for 60 s."""
 HANDOVER_MARGIN_S = 2.0
 """How long before the machine's death the remaining streams move. Covers a notice that was read late."""
+FINAL_POLL_TIMEOUT_S = 0.25
 SHUTDOWN_TIMEOUT_S = 20.0
 REPORT_INTERVAL_S = 1.0
 TICKS_PER_STALL_CHECK = 4
@@ -49,6 +50,7 @@ class Agent:
         self._confirmed = asyncio.Event()
         self._terminating = asyncio.Event()
         self._notice_deadline: float | None = None
+        self._final_poll: asyncio.Task[None] | None = None
 
     async def run(self) -> None:
         """Serve until cancelled, then let the open streams finish."""
@@ -58,9 +60,12 @@ class Agent:
         finally:
             try:
                 if not serving.done():
+                    await self._poll_for_notice()
                     await self._drain_for_shutdown()
             finally:
                 serving.cancel()
+                if self._final_poll is not None:
+                    self._final_poll.cancel()
                 await asyncio.wait([serving])
                 await self._replica.engine.close()
 
@@ -215,6 +220,13 @@ class Agent:
     def _hand_over_streams(self) -> None:
         self._replica.has_handed_over = True
         self._replica.cut_streams("handover")
+
+    async def _poll_for_notice(self) -> None:
+        """A cloud may shut the machine down together with its notice, and so before the next regular poll."""
+        if self._notice_deadline is None:
+            # The task is not cancelled at the timeout, since a provider may share one future between calls.
+            self._final_poll = start_logged_task(self._await_notice())
+            await asyncio.wait([self._final_poll], timeout=FINAL_POLL_TIMEOUT_S)
 
     async def _drain_for_shutdown(self) -> None:
         self._replica.is_draining = True

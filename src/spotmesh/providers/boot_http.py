@@ -10,7 +10,8 @@ from collections.abc import Container, Mapping
 from spotmesh.config.base import ConfigError
 
 CALL_TIMEOUT_S = 10.0
-RETRY_DELAYS_S = (0.5, 1.0, 2.0, 4.0, 8.0, 15.0, 30.0)
+RETRY_DELAYS_S = (0.5, 1.0, 2.0, 4.0, 8.0, 15.0, 30.0, 30.0)
+"""Azure's metadata service may answer 410 for 70 s."""
 TRANSIENT_STATUSES = (408, 410, 429)
 
 logger = logging.getLogger(__name__)

@@ -44,7 +44,7 @@ async def check_region(
         size = options.vm_size
         own_offerings = [item for item in offerings if item.machine_type == machine_type]
         await add_result(f"image of {size}", _check_image(api, options))
-        await add_result(f"zones of {size}", catalog.check_zones(size, own_offerings))
+        await add_result(f"zones of {size}", catalog.check_zones(options, own_offerings))
         for capacity_type in sorted(
             {item.capacity_type for item in own_offerings if not item.reservation_id}
         ):
@@ -106,6 +106,9 @@ async def _check_image(api: AzureApi, options: AzureOptions) -> CheckResult:
     image = await api.get_item(options.image_id, Document)
     if image is None:
         return create_result(False, f"{options.image_id} does not exist", "Correct image_id.")
+    if options.security_type == "TrustedLaunch" and "/galleries/" not in options.image_id.lower():
+        remedy = "Set security_type: Standard, or use a gallery image."
+        return create_result(False, "a managed image does not support TrustedLaunch", remedy)
     properties = image["properties"]
     if "storageProfile" not in properties:
         return create_result(False, "it is an image definition", "Append /versions/VERSION to image_id.")
@@ -143,10 +146,15 @@ class _Catalog:
         self._path = f"/subscriptions/{options.subscription_id}/providers/Microsoft.Compute"
         self._skus: list[Document] | None = None
 
-    async def check_zones(self, size: str, offerings: Sequence[Offering]) -> CheckResult:
-        sku = await self._find_sku(size)
+    async def check_zones(self, options: AzureOptions, offerings: Sequence[Offering]) -> CheckResult:
+        sku = await self._find_sku(options.vm_size)
         if sku is None:
             return create_result(False, f"it is not offered in {self._location}", "Correct vm_size.")
+        if (
+            options.security_type == "TrustedLaunch"
+            and _get_capability(sku, "TrustedLaunchDisabled") == "True"
+        ):
+            return create_result(False, "it does not support TrustedLaunch", "Set security_type: Standard.")
         zones = {REGIONAL_ZONE, *(zone for item in sku["locationInfo"] for zone in item.get("zones", []))}
         for restriction in sku["restrictions"]:
             zones -= set(restriction["restrictionInfo"]["zones"] if restriction["type"] == "Zone" else zones)

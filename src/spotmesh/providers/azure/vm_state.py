@@ -71,10 +71,11 @@ def create_machine(region: str, vm: Vm) -> Machine:
                 failure = str(error)
             else:
                 refusal = LaunchRefusedError(str(error))
-    is_stopped = bool(
-        refusal or failure or codes & STOPPED_CODES or properties.provisioning_state == "Deleting"
-    )
-    is_undecided = properties.provisioning_state == "Creating" or (vm.has_failed and not statuses)
+    is_creating = properties.provisioning_state == "Creating"
+    # A new machine is `stopped` between its allocation and its first start.
+    has_stopped = bool(codes & STOPPED_CODES) and not is_creating
+    is_stopped = bool(refusal or failure or has_stopped or properties.provisioning_state == "Deleting")
+    is_undecided = is_creating or (vm.has_failed and not statuses)
     return Machine(
         vm.get_identity(region),
         properties.time_created.timestamp() if properties.time_created else 0.0,

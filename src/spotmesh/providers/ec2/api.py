@@ -16,6 +16,10 @@ from spotmesh.providers.base import ProviderError, UnknownOutcomeError
 from spotmesh.providers.ec2.errors import get_error_type
 
 THREAD_COUNT = 32
+CREDENTIAL_ERROR_CODES = frozenset(
+    {"AuthFailure", "RequestExpired", "SignatureDoesNotMatch", "InvalidClientTokenId"}
+    | {"ExpiredToken", "ExpiredTokenException", "UnrecognizedClientException"}
+)
 
 
 def get_error_code(error: ProviderError) -> str | None:
@@ -53,6 +57,9 @@ class AwsApi:
         except ClientError as error:
             code = error.response.get("Error", {}).get("Code", "")
             http_status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 0)
+            if code in CREDENTIAL_ERROR_CODES:
+                # A client never reads a credentials file again. Calls that are in flight keep the old one.
+                self._client = None
             raise get_error_type(code, http_status)(str(error)) from error
         except (BotoCoreError, ResponseParserError, TimeoutError) as error:
             raise UnknownOutcomeError(
@@ -86,7 +93,7 @@ class AwsApi:
     def _get_client(self) -> Any:
         """Runs in a worker thread, because resolving credentials can block on the network."""
         with self._client_lock:
-            if self._client is None:
+            if (client := self._client) is None:
                 session = boto3.Session()
                 # A client never looks for credentials again, so one without them must not be kept.
                 if session.get_credentials() is None:
@@ -98,10 +105,10 @@ class AwsApi:
                     read_timeout=self._timeout_s,
                     max_pool_connections=THREAD_COUNT,
                 )
-                self._client = session.client(
+                self._client = client = session.client(
                     self._service,
                     region_name=self._aws_region,
                     endpoint_url=self._endpoint_url,
                     config=config,
                 )
-            return self._client
+            return client

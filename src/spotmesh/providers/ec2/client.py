@@ -7,6 +7,8 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Any
 
+from msgspec.structs import replace
+
 from spotmesh.protocol.control import MachineIdentity
 from spotmesh.protocol.slots import CapacityType, Offering
 from spotmesh.providers.absence import AbsenceTimer
@@ -86,7 +88,8 @@ class Ec2Provider:
 
     async def get_machine(self, identity: MachineIdentity) -> Machine:
         if machine := await self._find_machine(identity.machine_id):
-            return machine
+            # EC2 shows no tags for an instance that is new, or has been terminated.
+            return replace(machine, identity=identity)
         if self._absences.confirm_absence(identity.machine_id):
             return Machine(identity, 0.0, is_terminated=True)
         raise UnknownOutcomeError(f"EC2 does not show the instance {identity.machine_id}")
@@ -160,13 +163,14 @@ class Ec2Provider:
         async def list_zone(zone: str) -> list[Machine] | None:
             with contextlib.suppress(ProviderError):
                 return await self._filter_machines({**filters, "availability-zone": zone})
-            if known_ids := [
-                machine.identity.machine_id
+            if identities := {
+                machine.identity.machine_id: machine.identity
                 for machine in self._listed_machines
                 if machine.identity.offering.zone == zone and not machine.is_terminated
-            ]:
+            }:
                 with contextlib.suppress(ProviderError):
-                    return await self._describe_machines(InstanceIds=known_ids)
+                    machines = await self._describe_machines(InstanceIds=list(identities))
+                    return [replace(item, identity=identities[item.identity.machine_id]) for item in machines]
             return None
 
         listings = await asyncio.gather(*map(list_zone, self._zones))
@@ -192,7 +196,7 @@ class Ec2Provider:
         """Resolve a token that EC2 will not replay: its instance is gone, or the options have changed."""
         if machines := await self._filter_machines({"client-token": slot_id}):
             self._absences.reset(slot_id)
-            return machines[0]
+            return replace(machines[0], identity=replace(machines[0].identity, slot_id=slot_id))
         if self._absences.confirm_absence(slot_id):
             raise LaunchRefusedError(f"no instance has the client token {slot_id}: {launch_error}")
         raise launch_error

@@ -35,6 +35,8 @@ class KubernetesApi:
         self.namespace_path = f"/api/v1/namespaces/{options.namespace}"
         self._options = options
         self._client: ApiClient | None = None
+        self._previous_client: ApiClient | None = None
+        """It may still have calls in flight."""
         self._credentials_lock = asyncio.Lock()
 
     async def call(
@@ -48,10 +50,11 @@ class KubernetesApi:
     ) -> Reply:
         try:
             async with asyncio.timeout(self._options.timeout_s):
+                client = await self._get_client()
                 response, content = await self._send_request(method, path, query or {}, body)
                 if response.status == 401:
-                    # The token of a kubeconfig's credential plugin expires, and the call had no effect.
-                    await self._load_credentials(is_renewal=True)
+                    # The token or the certificate has expired, and the call had no effect.
+                    await self._get_client(rejected_client=client)
                     response, content = await self._send_request(method, path, query or {}, body)
             http_status = response.status
             if http_status < 300:
@@ -74,13 +77,13 @@ class KubernetesApi:
         return parse_date_header(response.headers.get("Date"))
 
     async def close(self) -> None:
-        if self._client is not None:
-            await self._client.close()
+        for client in filter(None, (self._previous_client, self._client)):
+            await client.close()
 
     async def _send_request(
         self, method: str, path: str, query: Mapping[str, object], body: Mapping[str, Any] | None
     ) -> tuple[aiohttp.ClientResponse, bytes]:
-        client = self._client or await self._load_credentials(is_renewal=False)
+        client = await self._get_client()
         response = await client.call_api(
             path,
             method,
@@ -93,12 +96,15 @@ class KubernetesApi:
         async with response:
             return response, await response.read()
 
-    async def _load_credentials(self, *, is_renewal: bool) -> ApiClient:
+    async def _get_client(self, rejected_client: ApiClient | None = None) -> ApiClient:
+        """A client keeps its first TLS context, so only a new one uses a renewed certificate."""
         options = self._options
         async with self._credentials_lock:
-            if self._client is not None and not is_renewal:
+            if self._client is not None and self._client is not rejected_client:
                 return self._client
-            configuration = self._client.configuration if self._client else Configuration()
+            configuration = Configuration()
+            # The authority of an old cluster lacks the key identifiers that Python 3.13 requires by default.
+            configuration.disable_strict_ssl_verification = True
             try:
                 if options.kubeconfig_file is None:
                     load_incluster_config(configuration)
@@ -109,5 +115,7 @@ class KubernetesApi:
             except ConfigException as error:
                 source = options.kubeconfig_file or "the Pod's service account (kubeconfig_file is not set)"
                 raise RequestDeniedError(f"cannot load credentials from {source}: {error}") from None
-            self._client = self._client or ApiClient(configuration)
+            if self._previous_client is not None:
+                await self._previous_client.close()
+            self._previous_client, self._client = self._client, ApiClient(configuration)
             return self._client
