@@ -27,6 +27,7 @@ from spotmesh.agent.answer.request import TOKEN_LIMIT_FIELDS, parse_answer_reque
 from spotmesh.agent.answer.traits import EngineTraits
 from spotmesh.agent.engine import Generation
 from spotmesh.agent.http_engine.cache_counter import CacheCounter
+from spotmesh.agent.http_engine.call_draft import create_call_draft
 from spotmesh.agent.http_engine.client import ServerClient, current_traceparent
 from spotmesh.agent.http_engine.endings import probe_ending_evidence
 from spotmesh.agent.http_engine.exchange import Exchange
@@ -313,13 +314,17 @@ class HttpEngine:
         await self._run_exchange(generation, None)
 
     async def _run_exchange(self, generation: Generation, max_tokens: int | None) -> None:
+        if generation.request.endpoint == "messages":
+            generation = MessagesGeneration(generation, self.traits)
+        if self.traits.has_timings and (draft := create_call_draft(generation)):
+            await self._run_exchange(draft, max_tokens)
+            if draft.is_delivered:
+                return
         client, traits, withheld = self._client, self.traits, self._config.withhold
         if generation.request.endpoint == "responses":
             exchange = ResponseExchange(client, generation, traits, self.max_model_len, max_tokens)
             await exchange.run(self._cache_counter, self.response_shapes, withheld)
             return
-        if generation.request.endpoint == "messages":
-            generation = MessagesGeneration(generation, traits)
         await Exchange(client, generation, traits, withheld, max_tokens, self.max_model_len).run(
             self._cache_counter
         )
