@@ -19,7 +19,7 @@ from tests.agent.http_engine.fidelity import (
     run_attempts,
 )
 from tests.agent.http_engine.harness import attach_engine, open_engine
-from tests.support.model_server import ANSWER
+from tests.support.model_server import ANSWER, build_event, format_events
 from tests.support.parsing_server import ParsingServer
 from tests.support.recorded_generation import RecordedGeneration
 
@@ -366,3 +366,18 @@ async def test_image_for_a_text_model_is_the_requests_fault():
         server.scripted_reply = 500, json.dumps({"error": error}).encode()
         status, reply = (await run_attempts(engine, "messages", body, 1)).outcome.result()
     assert (status, reply["error"]["message"]) == (400, "image input is not supported")
+
+
+@pytest.mark.parametrize("stream", [False, True])
+async def test_refusal_is_text_with_its_own_stop_reason(stream):
+    events = [
+        build_event({"refusal": "I "}),
+        build_event({"refusal": "cannot."}),
+        build_event({}, "stop"),
+        "[DONE]",
+    ]
+    async with open_engine() as (server, engine):
+        server.scripted_reply = 200, format_events(events)
+        generation = await run_attempts(engine, "messages", build_body("messages", stream=stream), 1)
+    ((_, _, text),), reason, _ = assemble_answer("messages", decode_answer(generation))
+    assert (text, reason) == ("I cannot.", "refusal")

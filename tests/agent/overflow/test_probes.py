@@ -12,7 +12,7 @@ from spotmesh.agent.probe import IDLE_PROBE_INTERVAL_S, Prober
 from spotmesh.protocol.load import Workload
 from tests.agent.cache.test_isolation import send_request
 from tests.agent.http_engine.fidelity import PATHS, build_body, run_attempts
-from tests.agent.http_engine.harness import attach_engine, wait_until
+from tests.agent.http_engine.harness import attach_engine, open_engine, wait_until
 from tests.agent.overflow.test_engine import SCRIPT, attach_hosted_engine, create_hosted_engine
 from tests.support.parsing_server import ParsingServer
 
@@ -22,6 +22,9 @@ class Endpoint(ParsingServer):
 
     reads_salt = reports_cache = True
     now = 0.0
+    backend_count = 1
+    """They have a cache each, and take requests in turn."""
+    request_count = 0
 
     def __init__(self, **options):
         super().__init__(is_vllm=True, script=SCRIPT)
@@ -38,7 +41,9 @@ class Endpoint(ParsingServer):
         return await super()._handle_request(request)
 
     def create_answer(self, path, fields):
-        prompt = str(fields.get("messages")), self.reads_salt and fields.get("cache_salt")
+        self.request_count += 1
+        backend_index = self.request_count % self.backend_count
+        prompt = backend_index, str(fields.get("messages")), self.reads_salt and fields.get("cache_salt")
         is_cached = prompt in self._prompts
         self._prompts.add(prompt)
         self.now += 0.1 if is_cached else 1.1
@@ -73,6 +78,9 @@ async def test_salt_is_sent_unless_the_endpoint_keeps_rejecting_it(tmp_path, fai
         ({"reads_salt": False}, "ignores cache_salt"),
         ({"reads_salt": False, "max_model_len": 500}, "ignores cache_salt"),
         ({"reads_salt": False, "reports_cache": False}, "ignores cache_salt"),
+        ({"reads_salt": False, "backend_count": 2}, "ignores cache_salt"),
+        ({"reads_salt": False, "backend_count": 15}, "ignores cache_salt"),
+        ({"reads_salt": False, "reports_cache": False, "backend_count": 4}, "ignores cache_salt"),
     ],
 )
 async def test_endpoint_with_a_shared_cache_is_used_only_if_that_is_allowed(
@@ -146,3 +154,13 @@ def test_idle_probe_leaves_a_path_that_the_key_lacks():
         prober.run_tick(time.monotonic() + 2 * (index + 1) * IDLE_PROBE_INTERVAL_S)
         probes[-1].cut("unavailable")
     assert [probe.request.endpoint for probe in probes] == ["completions", "chat"]
+
+
+async def test_llama_cpp_endpoint_gets_the_fields_that_it_obeys(tmp_path):
+    body = build_body("chat", response_format={"type": "json_object"})
+    async with open_engine(has_timings=True) as (server, _):
+        generate_reply = server._generate_reply
+        server._generate_reply = lambda request: generate_reply(request | {"timings_per_token": True})
+        async with attach_hosted_engine(tmp_path, server.url) as engine:
+            await run_attempts(engine, "chat", body, 1)
+    assert server.requests[-1]["response_format"]["schema"] == {"type": "object"}

@@ -33,7 +33,8 @@ from spotmesh.config.engine import EngineConfig
 from spotmesh.config.overflow import OverflowConfig
 from spotmesh.config.service import ServiceConfig
 
-PROBE_TIMEOUT_S = 90.0
+PROBE_TIMEOUT_S = 30.0
+CACHE_PROBE_TIMEOUT_S = 300.0
 PROBE_INTERVAL_S = 2.0
 SHARED_CACHE_INTERVAL_S = 600.0
 """The probe of the cache costs thousands of prompt tokens."""
@@ -101,6 +102,12 @@ class HostedEngine(HttpEngine):
             try:
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
                     self.traits = await self._probe_endpoint()
+                async with asyncio.timeout(CACHE_PROBE_TIMEOUT_S):
+                    is_chat = "chat" in self._permitted_endpoints
+                    if not self._allows_shared_cache and await detect_shared_cache(
+                        self._client, is_chat=is_chat
+                    ):
+                        raise _IgnoredSaltError(f"it ignores cache_salt, {SHARED_CACHE_ADVICE}")
             except (EngineError, RequestRejectedError, TimeoutError) as error:
                 if (cause := str(error) or type(error).__name__) != self.last_error:
                     logger.warning("the overflow endpoint is not usable: %s", cause)
@@ -116,7 +123,7 @@ class HostedEngine(HttpEngine):
         client = self._client
         assert isinstance(client, _HostedClient)
         client.accepts_salt = client.accepts_running_counts = True
-        fields, _ = await generate_plain_answer(client)
+        fields, plain = await generate_plain_answer(client)
         is_chat = "messages" in fields
         self._permitted_endpoints = ("chat", "messages") if is_chat else ("completions",)
         client.accepts_salt = bool((await try_probe(client, fields | {"cache_salt": "probe"})).choices)
@@ -125,10 +132,9 @@ class HostedEngine(HttpEngine):
         options = {"max_tokens": SHORT_ANSWER_FIELDS["max_tokens"], "stream_options": COUNTING_OPTIONS}
         counted = await try_probe(client, fields | options)
         client.accepts_running_counts = bool(counted.choices)
-        traits = await probe_translation(client, await probe_ending_evidence(client, TRAITS))
+        traits = replace(TRAITS, has_timings=plain.has_timings)
+        traits = await probe_translation(client, await probe_ending_evidence(client, traits))
         traits = await self._probe_responses(traits)
-        if not self._allows_shared_cache and await detect_shared_cache(client, is_chat=is_chat):
-            raise _IgnoredSaltError(f"it ignores cache_salt, {SHARED_CACHE_ADVICE}")
         lacks_counts = counted.has_uncounted_output or not client.accepts_running_counts
         return replace(traits, lacks_running_counts=lacks_counts, allowed_fields=self._allowed_fields)
 

@@ -61,6 +61,7 @@ class ReplyTranslator:
         """A chat's usage, as far as it is known before the first output."""
         self._identity = identity
         self._stop_strings = stop_strings
+        self._has_refusal = False
         self._echoed_texts = _list_texts(echoed_message)
         delivered_types = self._remove_echo(prefix.texts)
         block_types = (each for each in map(_BLOCK_TYPES.get, prefix.labels) if each in delivered_types)
@@ -78,8 +79,8 @@ class ReplyTranslator:
         choice = reply["choices"][0]
         calls = choice["message"].get("tool_calls") or ()
         texts = [call["function"].get("arguments") or "" for call in calls]
-        ending = self._format_ending(choice, texts)
         content = list(itertools.starmap(_format_text_block, self._remove_echo(choice["message"]).items()))
+        ending = self._format_ending(choice, texts)
         for index, call in enumerate(calls):
             # If they are invalid, the stop_reason says that the call is incomplete.
             arguments = _decode_arguments(texts[index]) or {}
@@ -109,6 +110,8 @@ class ReplyTranslator:
     def _remove_echo(self, message: JsonObject) -> dict[str, str]:
         """Return the new text of message by block type."""
         texts = _list_texts(message)
+        if (refusal := message.get("refusal")) and isinstance(refusal, str):
+            self._has_refusal, texts["text"] = True, texts.get("text", "") + refusal
         if self._echoed_texts.get("text"):
             # The prefill's text has closed its reasoning, to which the template may have added whitespace.
             texts.pop("thinking", None)
@@ -126,7 +129,7 @@ class ReplyTranslator:
         stop_text = get_matched_stop(choice)
         if choice["finish_reason"] in LIMIT_REASONS:
             reason = "max_tokens"
-        elif choice["finish_reason"] in FILTER_REASONS:
+        elif choice["finish_reason"] in FILTER_REASONS or self._has_refusal:
             reason = "refusal"
         elif stop_text in self._stop_strings:
             return {"stop_reason": "stop_sequence", "stop_sequence": stop_text}
