@@ -34,7 +34,7 @@ tests/support/control_plane/operations.py generates a service (static hosts, res
 commands or stockouts. It runs the real controller in simulated time, at about 8 runs a second on 3 cores. The fleet must settle, no retirement may break the
 floor, none may cause refusals away from a limit, and each command must finish, or be impossible and have a warning.
 
-0.4.0 fails 17 of the 120 seeds that CI runs.
+0.4.0 failed 17 of the first 120 seeds, which CI runs. Restarts of the controller were added later, so the seeds below are from earlier forms of the generator.
 
 What it found after the first fix:
 
@@ -44,6 +44,9 @@ What it found after the first fix:
 | 597, 740 | A slot that was freed for a larger machine went to a small one for a requirement, for ever. | The same, for all requirements. |
 | 175, 203, 586 | A cordon waits because the remaining static hosts cannot serve the demand. | None. That is right, and the status says so. |
 | 49, 339 | `even-spread` with small types near the cap stays below its target, because no pool makes up for another. A replacement can then wait, with a warning. | None. That is this baseline's definition, so the test exempts it. |
+
+Of seeds 120 to 1,299 in its final form, three fail, each with a warning in the status. In 190 and 1,253, a target that the fleet cannot reach leaves a canary no room.
+In 1,225, the replicas of a cordon that cannot finish fill a rollout's quarter, so one old replica elsewhere stays.
 
 One attempt failed. Letting the budget retire without the spread over clouds, while that does not bind launches, stopped at 4 + 4 + 0 machines where 2 + 2 + 2 meet a floor of 4.
 An existing test caught it.

@@ -197,3 +197,20 @@ def test_cordon_in_a_full_fleet_takes_no_more_than_one_slot_from_the_canary(run_
     world = run_commands(1, 2 * [build_region("aws")], commands, min_ready_replicas=12, max_replicas=17)
     machines = [item for item in world.markets["r0"].machines if item.identity.revision == "2"]
     assert sum(not item.is_running for item in machines) <= 1
+
+
+def test_canary_keeps_serving_while_the_stable_revision_is_lost_in_a_stockout(start_world):
+    world = start_world(build_config(2, 1, min_ready_replicas=2, max_replicas=6), controller_count=1)
+    world.change_settings(revision="2", traffic_share=0.05)
+    world.run_for(40)
+    market, world.demand_replicas = world.markets["r0"], 8
+    market.capacity["on-demand"] = 0
+    for machine in market.machines[:2]:
+        market.end_machine(machine, "reclaimed")
+    world.run_for(200)
+    assert count_by_revision(world) == {"2": 2}
+    market.capacity["on-demand"] = 1000
+    for _ in range(150):
+        world.run_for(1)
+        assert len(world.list_ready_machines()) >= 2
+    assert count_by_revision(world) == {"1": 6}

@@ -14,6 +14,7 @@ from spotmesh.controller.actuation.launcher import Launcher
 from spotmesh.controller.health.boot_failures import SUSPENSION_WARNING, BootFailures
 from spotmesh.controller.leader.slot_limit import count_free_reserved_slots
 from spotmesh.controller.observation.observer import Observer
+from spotmesh.controller.state.lifecycle import ACTIVE_STATES
 from spotmesh.policy.base import Launch, Plan, Replica, Retire, Snapshot
 from spotmesh.policy.planner import get_rollout_size
 from spotmesh.policy.precedence import Guarantee
@@ -74,7 +75,7 @@ class CanaryFleet:
         budget = self._compute_budget(plan, snapshot)
         cost = self._sum_prices(snapshot, [item.offering for item in replicas])
         claimed_count = max(plan.target_replicas, plan.claimed_slot_count)
-        obstructing_ids = self._select_obstructing(plan, snapshot, replicas, own_ids, claimed_count)
+        obstructing_ids = self._select_obstructing(plan, snapshot, replicas, own_ids, records, claimed_count)
         if canary:
             own = [item for item in replicas if item.slot_id in own_ids]
             size = canary.get_replica_count(plan.target_replicas)
@@ -92,11 +93,15 @@ class CanaryFleet:
                     f"{SUSPENSION_WARNING}, because machines of revision {canary.revision} fail"
                 )
         reasons = dict.fromkeys(obstructing_ids, "canary: the stable revision needs its slot") | reasons
-        # The others serve while the stable revision misses the floor, which their end would not change.
+        # While the floor is missed, these replicas may be all that serves. So they go one at a time, each
+        # once the slot of the previous one has a ready replica.
+        is_changing = any(item.state != "ready" for item in snapshot.replicas) or any(
+            item.state not in ACTIVE_STATES and not self._observer.is_termination_overdue(item)
+            for item in records.values()
+        )
+        forced_ids = [] if is_changing else obstructing_ids[-1:]
         retirements = [
-            Retire(
-                item.slot_id, reason, Guarantee.NONE if item.slot_id in obstructing_ids else Guarantee.FLOOR
-            )
+            Retire(item.slot_id, reason, Guarantee.NONE if item.slot_id in forced_ids else Guarantee.FLOOR)
             for item in replicas
             if (reason := reasons.get(item.slot_id)) and item.state != "launching"
         ]
@@ -109,20 +114,26 @@ class CanaryFleet:
         snapshot: Snapshot,
         replicas: Sequence[Replica],
         own_ids: Set[str],
+        records: Mapping[str, SlotRecord],
         claimed_count: int,
-    ) -> set[str]:
-        """Return the slots that the policy needs, within max_replicas or in a reservation."""
+    ) -> list[str]:
+        """Return the slots that the policy needs, within max_replicas or in a reservation, the worst last."""
+        is_overdue = self._observer.is_termination_overdue
+        used_count = sum(item.state in ("loading", "ready") or is_overdue(item) for item in records.values())
+        if used_count < self._config.max_replicas:
+            # The policy has slots to try, and they stay free if nothing is on sale.
+            claimed_count = 0
         free_count = self._config.max_replicas - claimed_count
         free_reserved_counts = count_free_reserved_slots(self._config, snapshot.replicas)
         for launch in plan.launches:
             if launch.offering in free_reserved_counts:
                 free_reserved_counts[launch.offering] -= launch.count
-        slot_ids = set()
+        slot_ids = []
         for replica in sorted(replicas, key=lambda item: (item.slot_id not in own_ids, _get_rank(item))):
             if replica.notice_deadline is not None:
                 continue
             if min(free_count, free_reserved_counts.get(replica.offering, 1)) <= 0:
-                slot_ids.add(replica.slot_id)
+                slot_ids.append(replica.slot_id)
                 continue
             free_count -= 1
             if replica.offering in free_reserved_counts:
