@@ -214,3 +214,18 @@ def test_canary_keeps_serving_while_the_stable_revision_is_lost_in_a_stockout(st
         world.run_for(1)
         assert len(world.list_ready_machines()) >= 2
     assert count_by_revision(world) == {"1": 6}
+
+
+def test_canary_gives_up_a_host_if_the_spare_one_is_down(start_world):
+    regions = number_regions(build_region("own", None, 5))
+    world = start_world(
+        build_config(1, regions=regions, min_ready_replicas=2, max_replicas=5), controller_count=1
+    )
+    world.markets["r0"].capacity["on-demand"] = 4
+    world.change_settings(revision="2", traffic_share=0.1)
+    world.run_for(60)
+    world.apply_config(min_ready_replicas=3)
+    world.run_for(70)
+    assert count_by_revision(world) == {"1": 3, "2": 1}
+    world.run_for(200)
+    assert len(world.list_machines()) == 5

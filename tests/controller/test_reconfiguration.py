@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -12,8 +13,10 @@ from spotmesh.config.live import LIVE_KEYS
 from spotmesh.config.machines import MachineTypeConfig, RegionalTypeConfig
 from spotmesh.config.policy import PolicyConfig
 from spotmesh.config.schedule import ScheduleConfig
+from spotmesh.controller.state.settings_backup import SettingsSigner
 from spotmesh.controller.status.operation_progress import TeardownVerifier
 from spotmesh.protocol.slots import SLOT_PREFIX
+from spotmesh.protocol.status import OperatorSettings
 from spotmesh.providers.base import Machine
 from spotmesh.store.applied_config import AppliedSettings
 from tests.support.control_plane.market import FakeMarket
@@ -205,3 +208,28 @@ def test_launch_from_before_a_change_of_the_admin_token_is_not_replayed(start_wo
     world.restart_controllers()
     world.run_until(world.is_converged, 120)
     assert len(market.machines) == 12
+
+
+def test_silent_agent_of_a_removed_host_is_told_to_end_when_it_returns(start_world):
+    world = start_world(build_config(2, 1), controller_count=1)
+    market = world.markets["r0"]
+    machine, get_machine = market.machines[0], market.get_machine
+    world.checker.check_tracking = lambda: None
+    world.checker._world = SimpleNamespace(list_existing_machines=list)
+    market.filter_listing = lambda machines: [item for item in machines if item.identity != machine.identity]
+    market.get_machine = lambda item: (
+        Machine(item, 0.0, True) if item == machine.identity else get_machine(item)
+    )
+    machine.is_silent = True
+    world.run_for(120)
+    assert machine.identity.slot_id not in {record.slot_id for record in world.read_records()}
+    machine.is_silent = False
+    world.run_for(3)
+    assert [item.is_draining for item in market.machines] == [True, False, False]
+
+
+def test_backup_that_another_line_of_the_admin_token_signed_is_accepted():
+    settings = OperatorSettings("paused", version=1), AppliedSettings(2, {"limits": {}})
+    backup = SettingsSigner("name", "old", "new").sign_settings(*settings)
+    assert SettingsSigner("name", "new", "old").read_backup(backup) == settings
+    assert SettingsSigner("name", "new").read_backup(backup) is None

@@ -46,13 +46,15 @@ async def serve_controller(config: ServiceConfig, name: str) -> None:
     if name not in config.controllers:
         raise ConfigError(f"no controller is named {name!r}; choose from {', '.join(config.controllers)}")
     credentials = load_credentials(config.security)
-    admin_token = load_secrets(config.security.admin_token_file)[0]
+    admin_token, *other_tokens = load_secrets(config.security.admin_token_file)
     async with contextlib.AsyncExitStack() as stack:
         store = open_store(config.control_store, config.security)
         stack.push_async_callback(store.close)
         providers = await create_providers(config)
         stack.push_async_callback(close_providers, providers)
-        observer = Observer(config, store, providers, create_clock(), admin_token, credentials.cluster_token)
+        observer = Observer(
+            config, store, providers, create_clock(), admin_token, credentials.cluster_token, other_tokens
+        )
         observer.get_wall_time = time.time
         peer_names = [peer_name for peer_name in config.controllers if peer_name != name]
         fetch_peer_statuses = functools.partial(fetch_controller_statuses, config, peer_names)

@@ -124,7 +124,24 @@ class CanaryFleet:
             # The policy has slots to try, and they stay free if nothing is on sale.
             claimed_count = 0
         free_count = self._config.max_replicas - claimed_count
-        free_reserved_counts = count_free_reserved_slots(self._config, snapshot.replicas)
+        counted_ids = {item.slot_id for item in (*snapshot.replicas, *replicas)}
+        lost = [
+            item
+            for item in records.values()
+            if item.slot_id not in counted_ids and (item.state == "ready" or is_overdue(item))
+        ]
+        free_reserved_counts = count_free_reserved_slots(self._config, [*snapshot.replicas, *lost])
+        is_closing = any(
+            item.state not in ACTIVE_STATES and not is_overdue(item) for item in records.values()
+        )
+        if 0 < len(snapshot.replicas) < plan.target_replicas and not is_closing:
+            # After a refusal, the machines that seem free are down. So the canary keeps one less than it has.
+            for event in snapshot.events:
+                if event.kind == "refused" and event.offering in free_reserved_counts:
+                    held_count = sum(item.offering == event.offering for item in replicas)
+                    free_reserved_counts[event.offering] = min(
+                        free_reserved_counts[event.offering], held_count - 1
+                    )
         for launch in plan.launches:
             if launch.offering in free_reserved_counts:
                 free_reserved_counts[launch.offering] -= launch.count

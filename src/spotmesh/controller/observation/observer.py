@@ -5,7 +5,7 @@ import functools
 import math
 import statistics
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -25,7 +25,7 @@ from spotmesh.controller.state.record_times import RecordTimes
 from spotmesh.controller.state.settings_backup import SettingsSigner
 from spotmesh.controller.state.slot_ids import SlotIds
 from spotmesh.controller.state.tombstones import Tombstones
-from spotmesh.protocol.control import AgentReport, DemandReport, MachineIdentity
+from spotmesh.protocol.control import AgentReport, DemandReport, MachineIdentity, SlotDirective
 from spotmesh.protocol.slots import SlotRecord
 from spotmesh.protocol.status import OperatorSettings
 from spotmesh.providers.base import CloudProvider, Machine
@@ -43,6 +43,8 @@ TERMINATION_TIMEOUT_S = 45.0
 """Longer than a static host waits for its agent to exit."""
 CLOSED_SLOT_RETENTION_S = 35.0
 """Longer than a listing lags, and short enough to adopt a machine whose record was deleted by mistake."""
+ENDED_SLOT_RETENTION_S = 86400.0
+MAX_UNCONFIRMED_UPTIME_S = 60.0
 MAX_CACHED_FIGURES = 256
 _EMPTY_BACKUP = OperatorSettings(), AppliedSettings()
 
@@ -70,6 +72,7 @@ class Observer:
         get_time: Callable[[], float],
         admin_token: str = "",
         cluster_token: bytes = b"",
+        other_admin_tokens: Sequence[str] = (),
     ) -> None:
         self.config = config
         self._merge_figures = _create_figure_merger(config)
@@ -82,9 +85,11 @@ class Observer:
         self.registry = AgentRegistry(get_time, self.changed.set)
         self.closed_slots = Tombstones(get_time, CLOSED_SLOT_RETENTION_S)
         """Records that any leader deleted."""
+        self._ended_slots = Tombstones(get_time, ENDED_SLOT_RETENTION_S)
+        """The same, for agents that were silent when their provider took their machines for gone."""
         self.record_times = RecordTimes(get_time)
         self.mirror = StoreMirror(store, self._record_slot_change, self._record_slot_close, self.changed.set)
-        self._signer = SettingsSigner(config.name, admin_token)
+        self._signer = SettingsSigner(config.name, admin_token, *other_admin_tokens)
         self.slot_ids = SlotIds(cluster_token, admin_token)
         self.estimator = DemandEstimator(config, config.routers)
         self.routers = RouterRegistry(config)
@@ -302,14 +307,15 @@ class Observer:
     def _record_slot_close(self, record: SlotRecord) -> None:
         self.record_times.remove_record(record)
         self.closed_slots.add_record(record)
+        self._ended_slots.add_record(record)
 
     def record_agent_report(self, connection: AgentConnection, report: AgentReport) -> None:
         identity = report.identity
         if self.authenticator.authenticate_report(report):
             if not self._is_unknown_machine(identity):
                 self.registry.record_report(connection, report)
-            elif identity.offering.region not in self.markets:
-                self._unconfigured_reports[identity.slot_id] = identity.offering.region, self.get_time()
+            else:
+                self._handle_unknown_machine(connection, report)
         settings, applied = self._signer.read_backup(report.settings_backup) or _EMPTY_BACKUP
         if settings.version:
             self.mirror.apply_settings(settings)
@@ -318,6 +324,15 @@ class Observer:
         record = self.mirror.records.get(report.identity.slot_id)
         if record is not None:
             self.registry.send_directive(record)
+
+    def _handle_unknown_machine(self, connection: AgentConnection, report: AgentReport) -> None:
+        identity = report.identity
+        if identity.offering.region not in self.markets:
+            self._unconfigured_reports[identity.slot_id] = identity.offering.region, self.get_time()
+        # Any directive confirms a slot, and a young agent without a confirmation ends by itself.
+        is_confirmed = report.uptime_s > MAX_UNCONFIRMED_UPTIME_S
+        if is_confirmed and self._ended_slots.has_machine(identity.slot_id, identity.machine_id):
+            connection.send(SlotDirective(is_draining=True, slot_state="terminating"))
 
     def record_demand_report(self, report: DemandReport) -> None:
         self.estimator.record_report(report, self.get_time())

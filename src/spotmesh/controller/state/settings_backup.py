@@ -18,8 +18,10 @@ class _BackupValue(OperatorSettings, frozen=True):
 
 
 class SettingsSigner:
-    def __init__(self, service_name: str, admin_token: str) -> None:
-        self._key = hmac.digest(admin_token.encode(), f"settings of {service_name}".encode(), "sha256")
+    def __init__(self, service_name: str, *admin_tokens: str) -> None:
+        """The first token signs, and any one verifies."""
+        label = f"settings of {service_name}".encode()
+        self._keys = [hmac.digest(token.encode(), label, "sha256") for token in admin_tokens]
         self._settings, self._applied_version = OperatorSettings(), 0
         self._backup: SettingsBackup | None = None
 
@@ -38,7 +40,8 @@ class SettingsSigner:
         """Return None if the backup is the one signed last, or its signature is invalid."""
         if backup is None or backup == self._backup:
             return None
-        if not hmac.compare_digest(backup.signature, self._sign_value(backup.value)):
+        signatures = (hmac.digest(key, backup.value, "sha256") for key in self._keys)
+        if not any(hmac.compare_digest(backup.signature, item) for item in signatures):
             return None
         compressed = msgspec.json.decode(backup.value, type=_BackupValue).applied
         applied = msgspec.json.decode(
@@ -47,4 +50,4 @@ class SettingsSigner:
         return msgspec.json.decode(backup.value, type=OperatorSettings), applied
 
     def _sign_value(self, value: bytes) -> bytes:
-        return hmac.digest(self._key, value, "sha256")
+        return hmac.digest(self._keys[0], value, "sha256")
