@@ -210,7 +210,13 @@ def test_launch_from_before_a_change_of_the_admin_token_is_not_replayed(start_wo
     assert len(market.machines) == 12
 
 
-def test_silent_agent_of_a_removed_host_is_told_to_end_when_it_returns(start_world):
+FORGOTTEN_SLOT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="goals-3: closed slots are not stored"
+)
+
+
+@pytest.mark.parametrize("has_restart", [False, pytest.param(True, marks=FORGOTTEN_SLOT)])
+def test_silent_agent_of_a_removed_host_is_told_to_end_when_it_returns(start_world, has_restart):
     world = start_world(build_config(2, 1), controller_count=1)
     market = world.markets["r0"]
     machine, get_machine = market.machines[0], market.get_machine
@@ -223,6 +229,9 @@ def test_silent_agent_of_a_removed_host_is_told_to_end_when_it_returns(start_wor
     machine.is_silent = True
     world.run_for(120)
     assert machine.identity.slot_id not in {record.slot_id for record in world.read_records()}
+    if has_restart:
+        world.restart_controllers()
+        world.run_for(40)
     machine.is_silent = False
     world.run_for(3)
     assert [item.is_draining for item in market.machines] == [True, False, False]
