@@ -47,6 +47,7 @@ It found these in my own fix:
 - A removed shard's log was listed again, and then shard 0 was lost. No head overlapped, so the old log served without the IDs of the time between. Servers now also use the parent's record, and a recovery without a record fences every possible child.
 - The list grew to four while a child of two had yet to copy its last batch. Its recovery took it for lost, and forgot IDs that the parent still held. It now finishes. With the parent's store down, the command refuses.
 - A running importer kept reading its old parent after a recovery had given it another, so the resharding never ended.
+- An importing shard was restored to its log from before a removal. The halt raised that head's epoch, so the log no longer looked obsolete, and its recovery sealed an intact parent. The epoch now comes from the last batch.
 - An importer exited while its parent was halted, and named a recovery that did not help.
 
 Its first version missed shards-4 on 0.4.0. It erased the store before the control store had its first record, and so excused the sequence as a new service.

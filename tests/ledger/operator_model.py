@@ -155,7 +155,7 @@ class Operator:
     def resume_importers(self):
         self.service.can_finish_imports.set()
 
-    def change_count(self, shard_count):
+    def change_count(self, shard_count, fault=None):
         """The steps for any other number of shards. The removed stores keep their logs."""
         service = self.service
         self.start_stores()
@@ -163,8 +163,10 @@ class Operator:
         for index in range(MAX_SHARD_COUNT):
             self.client.forget_ids(index)
         service.shard_count = shard_count
+        service.control_store.is_down = fault == "without_control_store"
         for index in range(shard_count):
             self.discard_log(index)
+        self.start_stores()
         self._start_processes()
 
     def back_up(self):

@@ -70,10 +70,17 @@ def run_sequence(shard_count, steps, **options):
 
 def draw_step(rng):
     index, commit_count = rng.choice([0, 0, 0, 1, 1, 1, 2, 3]), rng.randint(1, 4)
+    removal_fault = rng.choice(["", "without_control_store"])
     groups = [
         [f"{step} {count}" for step in ("edit_list", "list_shards", "list_shards") for count in (2, 4)],
         ["reshard", "reshard", f"interrupt_reshard {commit_count}", "pause_importers", "resume_importers"],
-        ["back_up", "back_up", "follow_runbook", "wait 10", f"change_count {rng.randint(1, 4)}"],
+        [
+            "back_up",
+            "back_up",
+            "follow_runbook",
+            "wait 10",
+            f"change_count {rng.randint(1, 4)} {removal_fault}",
+        ],
         [f"{step} {index} {failure}" for step in ("erase", "restore") for failure in ("", *FAILURES)],
         [f"recover {index}"] * 3 + [f"{step} {index} {commit_count}" for step in ("recover", "discard_log")],
         [f"{step} {index}" for step in ("discard_log", "discard_full_log", "discard_checkpoint")],

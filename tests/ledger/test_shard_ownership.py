@@ -138,12 +138,52 @@ def test_server_does_not_repeat_a_seal_after_both_stores_were_restored(operator)
 @pytest.mark.parametrize(
     "steps", ["list_shards 2", "list_shards 2, reshard", "list_shards 4, reshard, reboot"]
 )
-def test_server_closes_the_stores_of_other_shards_after_each_use(operator, steps):
-    run_steps(operator, f"{steps}, wait 1")
-    service = operator.service
-    assert [len(store.clients) for store in service.stores[: service.shard_count]] == [
-        1
-    ] * service.shard_count
+def test_server_closes_the_stores_of_other_shards_after_each_use(steps):
+    with simulate_operator(store_kind="sqlite") as operator:
+        run_steps(operator, f"{steps}, wait 1")
+        stores = operator.service.stores[: operator.service.shard_count]
+        assert [len(store.clients) for store in stores] == [1] * len(stores)
+
+
+def test_running_server_creates_no_etcd_client_which_would_read_the_certificate_files(operator):
+    run_steps(operator, "list_shards 2")
+    clients = set(operator.service.stores[0].clients)
+    run_steps(operator, "reshard, stop_store 1, start_stores, wait 6")
+    assert len(clients) == 2
+    assert operator.service.stores[0].clients == clients
+
+
+@pytest.mark.parametrize("restarts_parent", [False, True])
+@pytest.mark.parametrize(
+    ("shard_count", "steps"),
+    [(1, "list_shards 2, reshard, wait 2, change_count 1 without_control_store"), (3, "change_count 1")],
+)
+def test_advised_recovery_of_a_removed_shard_leaves_its_parent_serving(shard_count, steps, restarts_parent):
+    with simulate_operator(shard_count) as operator:
+        run_steps(operator, f"{steps}, wait 2, edit_list 2")
+        operator.client.forget_ids = lambda _: None
+        run_steps(
+            operator, "restart_servers 0, restart_servers 1" if restarts_parent else "restart_servers 1"
+        )
+        discards_log = "--discard-log" in operator.service.get_status("1-0")["reason"]
+        assert operator.recover(1, discards_log=discards_log)[0]
+        operator.run_step("wait 1")
+        assert get_states(operator)[0] == "active"
+        run_steps(operator, "list_shards 2, reshard")
+        assert get_ownerships(operator) == [(0, 2), (1, 2)]
+
+
+def test_child_that_restored_records_hid_halts_once_its_parent_reaches_its_store(operator):
+    run_steps(operator, "back_up, list_shards 2, reshard, wait 2, stop_store 1")
+    operator.restore_control_store()
+    operator.restore(0)
+    operator.service.run_for(0.3)
+    assert operator.recover(0)[0]
+    operator.client.forget_ids(1)
+    operator.run_step("wait 5")
+    operator.service.stores[1].is_down = False  # It has not restarted, so its server makes no new check.
+    operator.wait(5)
+    assert get_states(operator) == ["active", "halted"]
 
 
 def test_commit_that_moves_to_a_child_keeps_its_timeout(operator):
@@ -157,3 +197,11 @@ def test_commit_that_moves_to_a_child_keeps_its_timeout(operator):
     assert (client._owners[1], verdicts) == (client._shards[1], [])
     service.run_for(3)
     assert verdicts == [Verdict.UNAVAILABLE]
+
+
+def test_importing_shard_that_is_restored_to_a_removed_log_does_not_take_ids_from_its_parent():
+    with simulate_operator(shard_count=2) as operator:
+        run_steps(operator, "back_up, change_count 1, list_shards 2, recover 1, restore 1")
+        operator.client.forget_ids = lambda _: None
+        operator.run_step("recover 1")
+        assert get_ownerships(operator) == [(0, 1), None]

@@ -10,7 +10,7 @@
 Otherwise the server waits and the command refuses, and both name the child. A shard now writes its record at its first batch, so that it has one before any ID.
 
 **What remains.** If the control store is restored from a snapshot too, to before the resharding, while the child's store is unreachable and no process survives, the parent sees exactly what it sees in this bug, and serves.
-It halts at its next check after the child's store is back, and so does the child.
+It halts the child within 2 s of reaching that store ([owners-4](owners-1-to-4.md)).
 
 **Test.** `test_store_of_a_shard_that_was_never_added_blocks_neither_a_reboot_nor_a_recovery` and the two tests after it, in `tests/ledger/test_shard_ownership.py`.
 

@@ -12,7 +12,15 @@ from typing import NamedTuple
 
 import msgspec
 
-from spotmesh.ledger.format import HEAD_KEY, IMPORT_KEY, LAYOUT_EPOCH_KEY, SEAL_KEY, Header, decode_header
+from spotmesh.ledger.format import (
+    HEAD_KEY,
+    IMPORT_KEY,
+    LAYOUT_EPOCH_KEY,
+    SEAL_KEY,
+    Header,
+    decode_header,
+    get_batch_key,
+)
 from spotmesh.ledger.layout import IMPORTING, ImportRecord
 from spotmesh.ledger.witness import WitnessRecord
 from spotmesh.store.base import Store, StoreUnavailableError, read_value
@@ -47,6 +55,8 @@ class StoredShard(msgspec.Struct, frozen=True):
     layout_epoch: int = 0
     """See LAYOUT_EPOCH_KEY."""
     is_sealed: bool = False
+    batch_epoch: int = 0
+    """That of the last batch. A halt raises the head's to the latest that any process has seen."""
 
     @property
     def log_head(self) -> Header | None:
@@ -67,7 +77,7 @@ class StoredShard(msgspec.Struct, frozen=True):
     def latest_epoch(self) -> int:
         """Of this log, or of the parent's when it was last copied."""
         parent_epoch = self.import_record.checkpoint.epoch if self.import_record else 0
-        return max(self.head.epoch if self.head else 0, parent_epoch)
+        return max(self.batch_epoch, parent_epoch)
 
     @property
     def is_unused(self) -> bool:
@@ -79,26 +89,50 @@ class StoredShard(msgspec.Struct, frozen=True):
 class Layout:
     """Performs no I/O."""
 
-    def __init__(self, shard_count: int, shards: dict[int, StoredShard], errors: dict[int, str]) -> None:
-        """shard_count is the configured one. errors has the cause for each store that was not reached."""
+    def __init__(
+        self,
+        shard_count: int,
+        shards: dict[int, StoredShard],
+        errors: dict[int, str],
+        records: Mapping[int, WitnessRecord],
+    ) -> None:
+        """shard_count is the configured one. errors has the cause for each store that was not reached.
+
+        records has the latest of each shard in the control store, as far as they are known.
+        """
         self.shard_count = shard_count
         self.shards = shards
         self.errors = errors
+        self.records = records
         stored = {
             index: shard.ownership
             for index, shard in shards.items()
             if shard.ownership and shard.ownership.shard_index == index
         }
-        self.owners = {
+        self.obsolete_logs = {
             index: ownership
             for index, ownership in stored.items()
-            if not any(
-                other.overlaps(ownership) and shards[other_index].layout_epoch > shards[index].latest_epoch
-                for other_index, other in stored.items()
-                if other_index < index
+            if any(
+                self._has_replaced(other, ownership) for other in stored.values() if other.shard_index < index
             )
         }
-        """By index. A log is *obsolete*, and omitted, if a later recovery gave its IDs to its parent."""
+        """By index, those whose IDs a later recovery gave to a parent that refuses all of their UUIDv7s."""
+        self.owners = {index: item for index, item in stored.items() if index not in self.obsolete_logs}
+
+    def has_later_record(self, parent_index: int, child: Ownership) -> bool:
+        """Return whether the parent has appended as the owner of child's IDs, after child's last epoch."""
+        record = self.records.get(parent_index, WitnessRecord())
+        is_later = record.shard_count > 0 and record.epoch > self.shards[child.shard_index].latest_epoch
+        return is_later and child.overlaps(Ownership(parent_index, record.shard_count))
+
+    def _has_replaced(self, parent: Ownership, child: Ownership) -> bool:
+        parent_shard, child_shard = self.shards[parent.shard_index], self.shards[child.shard_index]
+        assert parent_shard.head and child_shard.head
+        is_later = parent_shard.layout_epoch > child_shard.latest_epoch or self.has_later_record(
+            parent.shard_index, child
+        )
+        is_covered = child_shard.head.max_id_time_ms < parent_shard.head.watermark_ms
+        return parent.overlaps(child) and is_later and is_covered
 
     def find_final_import(self, configured_index: int) -> int | None:
         """Return the shard that will own the IDs of configured_index once it has copied up to a seal."""
@@ -120,25 +154,23 @@ class Layout:
         ownership = self.owners.get(shard_index)
         return list_overlaps(self.owners, ownership) if ownership else []
 
-    def get_recorded_ownership(self, index: int, records: Mapping[int, WitnessRecord]) -> Ownership | None:
+    def get_recorded_ownership(self, index: int) -> Ownership | None:
         """Return the shard's last ownership, unless its record lacks that or is older than its head."""
-        record, head = records.get(index), self.shards.get(index, StoredShard()).head
+        record, head = self.records.get(index), self.shards.get(index, StoredShard()).head
         if record and record.shard_count and record.epoch >= (head.epoch if head else 0):
             return Ownership(index, record.shard_count)
         return None
 
-    def list_unverified(
-        self, ownership: Ownership, records: Mapping[int, WitnessRecord], indexes: Iterable[int]
-    ) -> list[int]:
+    def list_unverified(self, ownership: Ownership, indexes: Iterable[int]) -> list[int]:
         """Return those of indexes that, for all that records show, may own IDs of ownership."""
-        own_record = records.get(ownership.shard_index)
+        own_record = self.records.get(ownership.shard_index)
 
         def may_overlap(index: int) -> bool:
-            if recorded := self.get_recorded_ownership(index, records):
+            if recorded := self.get_recorded_ownership(index):
                 return ownership.overlaps(recorded)
             # A child gets a record before its parent's seal. own_record shows that records were not lost.
             is_unsealed = own_record is not None and own_record.shard_count <= ownership.shard_count
-            if index not in records and index > ownership.shard_index and is_unsealed:
+            if index not in self.records and index > ownership.shard_index and is_unsealed:
                 return False
             return ownership.can_overlap(index, self.shard_count)
 
@@ -163,15 +195,21 @@ def find_owner(owners: Mapping[int, Ownership], configured_index: int) -> int | 
 async def read_shard(store: Store) -> StoredShard:
     entries = (await store.read_range(HEAD_KEY, LAYOUT_EPOCH_KEY + "\0")).entries
     values = {entry.key: entry.value for entry in entries}
+    head = decode_header(values[HEAD_KEY]) if HEAD_KEY in values else None
+    last_batch = await read_value(store, get_batch_key(head.position)) if head and head.is_halted else None
+    last_header = decode_header(last_batch) if last_batch else head
     return StoredShard(
-        decode_header(values[HEAD_KEY]) if HEAD_KEY in values else None,
+        head,
         msgspec.json.decode(values[IMPORT_KEY], type=ImportRecord) if IMPORT_KEY in values else None,
         int(values.get(LAYOUT_EPOCH_KEY, 0)),
         HEAD_KEY in values and await read_value(store, SEAL_KEY) is not None,
+        last_header.epoch if last_header else 0,
     )
 
 
-async def read_layout(stores: Sequence[Store], indexes: Iterable[int]) -> Layout:
+async def read_layout(
+    stores: Sequence[Store], indexes: Iterable[int], records: Mapping[int, WitnessRecord] | None = None
+) -> Layout:
     """Read the stores at indexes until two rounds agree. One round could span a seal, and show an overlap."""
     errors: dict[int, str] = {}
     shards = dict.fromkeys(indexes, StoredShard())
@@ -190,5 +228,5 @@ async def read_layout(stores: Sequence[Store], indexes: Iterable[int]) -> Layout
             (index, shard.ownership, shard.unfinished_import is None) for index, shard in shards.items()
         ]
         if ownerships == previous_ownerships:
-            return Layout(len(stores), shards, errors)
+            return Layout(len(stores), shards, errors, records or {})
         previous_ownerships = ownerships

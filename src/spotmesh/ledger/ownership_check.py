@@ -5,6 +5,7 @@ at which its log can come to own IDs that another shard has too.
 """
 
 import asyncio
+import contextlib
 import enum
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
@@ -12,11 +13,13 @@ from typing import NamedTuple
 
 from spotmesh.ledger.layout import IMPORTING
 from spotmesh.ledger.log import RequestLog
-from spotmesh.ledger.ownership import Layout, Ownership, find_owner, read_layout
+from spotmesh.ledger.ownership import Layout, Ownership, find_owner, list_overlaps, read_layout
+from spotmesh.ledger.recovery import halt_log
 from spotmesh.ledger.session import Session
 from spotmesh.ledger.witness import WitnessRecord
 from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, RESHARD_COMMAND
-from spotmesh.store.base import Store
+from spotmesh.store.base import Store, StoreUnavailableError
+from spotmesh.store.reopening import ReopeningStore
 
 POLL_INTERVAL_S = 0.2
 ERROR_RETRY_INTERVAL_S = 2.0
@@ -29,6 +32,8 @@ class OwnershipState(enum.Enum):
     PENDING = enum.auto()
     VERIFIED = enum.auto()
     """No other shard owns an ID of this log, or the log is empty and belongs to a new service."""
+    VERIFIED_BY_RECORDS = enum.auto()
+    """Like VERIFIED, but the control store may have been restored, so the check is repeated."""
     PARENT_UNKNOWN = enum.auto()
     """The log may append, but a worker must first hear the other shards' counts."""
     CHILD_UNREACHABLE = enum.auto()
@@ -41,6 +46,9 @@ class OwnershipState(enum.Enum):
     """The log is empty, and another shard owns its IDs."""
     INVALID = enum.auto()
     """The log must halt."""
+
+
+_VERIFIED_STATES = (OwnershipState.VERIFIED, OwnershipState.VERIFIED_BY_RECORDS)
 
 
 class _LogState(NamedTuple):
@@ -87,21 +95,17 @@ def judge_empty_log(layout: Layout, shard_index: int) -> OwnershipResult:
     )
 
 
-def judge_log(layout: Layout, ownership: Ownership, records: Mapping[int, WitnessRecord]) -> OwnershipResult:
+def judge_log(layout: Layout, ownership: Ownership) -> OwnershipResult:
     shard_index = ownership.shard_index
-    is_obsolete = shard_index not in layout.owners or any(
-        record.epoch > layout.shards[shard_index].latest_epoch
-        and ownership.overlaps(Ownership(index, record.shard_count))
-        for index, record in records.items()
-        if index < shard_index and record.shard_count
-    )
-    if is_obsolete:
+    if shard_index in layout.obsolete_logs or any(
+        layout.has_later_record(index, ownership) for index in range(shard_index)
+    ):
         return OwnershipResult(OwnershipState.INVALID, "a later recovery has given its IDs to another shard")
     if conflicts := layout.list_conflicts(shard_index):
         return OwnershipResult(
             OwnershipState.INVALID, f"shard {conflicts[0]} owns IDs that this log owns too"
         )
-    for index in filter(ownership.includes, layout.list_unverified(ownership, records, layout.errors)):
+    for index in filter(ownership.includes, layout.list_unverified(ownership, layout.errors)):
         reason = (
             f"shard {index} may have taken over IDs of this one, and {layout.describe_error(index)}. "
             f"Start that store, or remove shard {index} from ledger.shards if it was never added"
@@ -112,8 +116,10 @@ def judge_log(layout: Layout, ownership: Ownership, records: Mapping[int, Witnes
         for index, shard in layout.shards.items()
         if index < shard_index and (shard.head is None or shard.head.is_halted)
     ]
-    if unverified := layout.list_unverified(ownership, records, [*layout.errors, *lost_indexes]):
+    if unverified := layout.list_unverified(ownership, [*layout.errors, *lost_indexes]):
         return OwnershipResult(OwnershipState.PARENT_UNKNOWN, f"shard {unverified[0]} may own the same IDs")
+    if layout.errors:
+        return OwnershipResult(OwnershipState.VERIFIED_BY_RECORDS, layout.describe_error(min(layout.errors)))
     return OwnershipResult(OwnershipState.VERIFIED)
 
 
@@ -149,13 +155,13 @@ class OwnershipCheck:
         log = self._log
         has_history = bool(log.last_commit or log.head.max_id_time_ms or log.head.epoch)
         is_recent = time.monotonic() - self._last_worker_time < IDLE_TIMEOUT_S
-        return self.state is OwnershipState.VERIFIED and has_history and is_recent
+        return self.state in _VERIFIED_STATES and has_history and is_recent
 
     def allows_append(self, is_log_complete: bool) -> bool:
         """is_log_complete: no commit can have been lost."""
         if self.state is OwnershipState.CHILD_UNREACHABLE:
             return is_log_complete
-        return self.state in (OwnershipState.VERIFIED, OwnershipState.PARENT_UNKNOWN)
+        return self.state in (*_VERIFIED_STATES, OwnershipState.PARENT_UNKNOWN)
 
     def update(self, sessions: Collection[Session]) -> None:
         """Call before each use of state. Only a worker with this server's layout sends checkpoints."""
@@ -174,7 +180,7 @@ class OwnershipCheck:
 
     async def close_other_stores(self) -> None:
         """An open SQLite file would block a restore of its shard."""
-        others = (store for index, store in enumerate(self._stores) if index != self._shard_index)
+        others = (store for store in self._stores if isinstance(store, ReopeningStore))
         await asyncio.gather(*(store.close() for store in others))
 
     async def run(self, on_result: Callable[[], None]) -> None:
@@ -228,11 +234,28 @@ class OwnershipCheck:
         other_indexes = self._list_other_indexes()
         if not other_indexes:
             return OwnershipResult(OwnershipState.VERIFIED)
-        layout = await read_layout(self._stores, [index, *other_indexes])
+        records = {} if log_state.is_empty else await self._read_records()
+        layout = await read_layout(self._stores, [index, *other_indexes], records)
         if (shard := layout.shards.get(index)) is None:
             return None
         if log_state.is_empty:
             return None if shard.head else judge_empty_log(layout, index)
         if not (shard.ownership and shard.head and shard.head.epoch == log_state.epoch):
             return None
-        return judge_log(layout, shard.ownership, await self._read_records())
+        if await self._halt_obsolete_logs(layout, shard.ownership):
+            return None
+        return judge_log(layout, shard.ownership)
+
+    async def _halt_obsolete_logs(self, layout: Layout, ownership: Ownership) -> bool:
+        """Their servers may still run. Return whether a log was halted, which may have grown until then."""
+        for index in list_overlaps(layout.obsolete_logs, ownership):
+            if (head := layout.shards[index].head) and not head.is_halted:
+                with contextlib.suppress(StoreUnavailableError):
+                    await halt_log(
+                        self._stores[index],
+                        index,
+                        layout.shard_count,
+                        self._log.wall_clocks.get_earliest_ms(),
+                    )
+                    return True
+        return False

@@ -4,13 +4,12 @@ A recovery keeps the layout that the stores show. A shard that gains IDs, or tha
 recovered too, after every earlier owner has stopped. Its watermark then covers what those had granted.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 
 import msgspec
 
 from spotmesh.ledger.layout import IMPORTING, check_layout, is_compatible_head
 from spotmesh.ledger.ownership import Layout, Ownership, find_owner, list_overlaps
-from spotmesh.ledger.witness import WitnessRecord
 from spotmesh.protocol.ledger import RECOVERY_COMMAND
 
 
@@ -51,15 +50,19 @@ class RecoveryPlan(msgspec.Struct, frozen=True):
 
 def plan_recovery(
     layout: Layout,
-    records: Mapping[int, WitnessRecord],
     shard_index: int,
     discards_log: bool,
     halted_indexes: Collection[int] = (),
 ) -> RecoveryPlan:
-    """records has the latest by index. halted_indexes are those that this recovery has already halted."""
+    """halted_indexes are those that this recovery has already halted."""
     count = layout.shard_count
     _require_stores(layout, layout.errors.keys() & {shard_index, *halted_indexes})
-    heads = {index: shard.log_head for index, shard in layout.shards.items() if shard.log_head}
+    # The count of an obsolete log does not matter if an import will replace it.
+    heads = {
+        index: shard.log_head
+        for index, shard in layout.shards.items()
+        if shard.log_head and not (index in layout.obsolete_logs and _has_compatible_owner(layout, index))
+    }
     if incompatible := [index for index, head in heads.items() if not is_compatible_head(head, index, count)]:
         if not discards_log:
             check_layout(heads[incompatible[0]], incompatible[0], count)
@@ -67,21 +70,26 @@ def plan_recovery(
         others = [index for index in incompatible if index != shard_index]
         owners = {index: Ownership(index, count) for index in range(count) if index not in others}
         return RecoveryPlan(dict.fromkeys(owners, Resume(count)), owners, others)
-    record, epoch = records.get(shard_index), heads[shard_index].epoch if shard_index in heads else 0
+    record, epoch = layout.records.get(shard_index), heads[shard_index].epoch if shard_index in heads else 0
     if record and record.shard_count > count and record.epoch >= epoch and not discards_log:
         raise RecoveryError(
             f"ledger.shards has {count} shard(s), but shard {shard_index} was last one of "
             f"{record.shard_count}. Correct ledger.shards, or stop all ledger servers and routers and "
             f"run `{RECOVERY_COMMAND} --discard-log` for each shard"
         )
-    affected = {shard_index, *halted_indexes, *_list_affected_owners(layout, shard_index, records)}
+    affected = {shard_index, *halted_indexes, *_list_affected_owners(layout, shard_index)}
     plan = RecoveryPlan({}, dict(layout.owners))
     for index in sorted(layout.shards):
-        if step := _plan_step(layout, records, plan, index, is_affected=index in affected):
+        if step := _plan_step(layout, plan, index, is_affected=index in affected):
             plan.steps[index] = step
             if isinstance(step, Resume) and step.shard_count != IMPORTING:
                 plan.owners[index] = Ownership(index, step.shard_count)
     return plan
+
+
+def _has_compatible_owner(layout: Layout, index: int) -> bool:
+    owner_index = find_owner(layout.owners, index)
+    return owner_index is not None and layout.shard_count % layout.owners[owner_index].shard_count == 0
 
 
 def _require_stores(layout: Layout, unreachable_indexes: Collection[int]) -> None:
@@ -89,12 +97,10 @@ def _require_stores(layout: Layout, unreachable_indexes: Collection[int]) -> Non
         raise UnreachableShardError(layout.describe_error(min(unreachable_indexes)))
 
 
-def _list_affected_owners(
-    layout: Layout, shard_index: int, records: Mapping[int, WitnessRecord]
-) -> list[int]:
+def _list_affected_owners(layout: Layout, shard_index: int) -> list[int]:
     """Return the owners that may lack a record of an ID that another shard has granted."""
     indexes = [index for index in layout.owners if layout.list_conflicts(index)]
-    last_ownership = layout.get_recorded_ownership(shard_index, records)
+    last_ownership = layout.get_recorded_ownership(shard_index)
     # Its lost commits may have included a recovery that gave it the IDs of a removed shard.
     indexes += [
         index
@@ -114,12 +120,12 @@ def _list_affected_owners(
 
 
 def _plan_step(
-    layout: Layout, records: Mapping[int, WitnessRecord], plan: RecoveryPlan, index: int, is_affected: bool
+    layout: Layout, plan: RecoveryPlan, index: int, is_affected: bool
 ) -> Resume | RestartImport | None:
     """plan has the steps of all lower indexes."""
     shard = layout.shards[index]
     if ownership := plan.owners.get(index):
-        return _choose_count(layout, records, plan, ownership) if is_affected else None
+        return _choose_count(layout, plan, ownership) if is_affected else None
     owner_index, import_record = find_owner(plan.owners, index), shard.unfinished_import
     if owner_index is not None:
         # An importer may have read a seal that the owner's store has lost. A new head fails its append.
@@ -146,15 +152,14 @@ def _plan_step(
             # The parent may have sealed, and then this import still brings the IDs.
             _require_stores(layout, layout.errors.keys() & {other_index % record.parent_shard_count})
     # Without a record of its own, the shard leaves the other recorded shards their IDs.
+    records = layout.records
     last_records = [records[index]] if index in records else records.values()
     last_count = max((record.shard_count for record in last_records), default=0)
     is_usable = last_count > index and layout.shard_count % last_count == 0
-    return _choose_count(layout, records, plan, Ownership(index, last_count if is_usable else 1))
+    return _choose_count(layout, plan, Ownership(index, last_count if is_usable else 1))
 
 
-def _choose_count(
-    layout: Layout, records: Mapping[int, WitnessRecord], plan: RecoveryPlan, widest: Ownership
-) -> Resume:
+def _choose_count(layout: Layout, plan: RecoveryPlan, widest: Ownership) -> Resume:
     """Keep the IDs of widest that no other shard owns. A seal always gives a parent its child's count."""
     index = widest.shard_index
     counts = {widest.shard_count, layout.shard_count, *(item.shard_count for item in plan.owners.values())}
@@ -165,7 +170,7 @@ def _choose_count(
         and count % widest.shard_count == 0
         and not list_overlaps(plan.owners, Ownership(index, count))
     )
-    if unverified := layout.list_unverified(Ownership(index, shard_count), records, layout.errors):
+    if unverified := layout.list_unverified(Ownership(index, shard_count), layout.errors):
         raise UnreachableShardError(
             f"shard {unverified[0]} may own IDs of shard {index}, and "
             f"{layout.describe_error(unverified[0])}. "

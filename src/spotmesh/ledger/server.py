@@ -43,6 +43,12 @@ def find_shard_index(config: LedgerConfig, name: str) -> int:
     raise ConfigError(f"ledger.shards has no server named {name!r}; the names are {names}")
 
 
+def _open_other_store(config: StoreConfig, security: SecurityConfig, create_store: StoreFactory) -> Store:
+    """An etcd client is created once, because it reads the certificate files. It connects when used."""
+    open_client = functools.partial(create_store, config, security, 0)
+    return open_client() if isinstance(config, EtcdConfig) else ReopeningStore(open_client)
+
+
 async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFactory = open_store) -> None:
     """Run the named server until cancelled. It keeps nothing on its own disk."""
     shard_index = find_shard_index(config.ledger, name)
@@ -51,7 +57,7 @@ async def serve_ledger(config: ServiceConfig, name: str, create_store: StoreFact
     stores = [
         create_store(item.store, config.security, MAX_BATCH_RECORDS * RECORD_BYTES)
         if item is shard
-        else ReopeningStore(functools.partial(create_store, item.store, config.security, 0))
+        else _open_other_store(item.store, config.security, create_store)
         for item in config.ledger.shards
     ]
     store = stores[shard_index]

@@ -49,10 +49,8 @@ class ShardRecovery:
 
     async def prepare(self) -> None:
         """Set layout and plan, or raise RecoveryError. Changes nothing."""
-        self.layout = await read_layout(self._stores, range(len(self._stores)))
-        self.plan = plan_recovery(
-            self.layout, self._latest_records, self._shard_index, self._discards_log, self._halted_indexes
-        )
+        self.layout = await read_layout(self._stores, range(len(self._stores)), self._latest_records)
+        self.plan = plan_recovery(self.layout, self._shard_index, self._discards_log, self._halted_indexes)
 
     def select_records(self, shard_index: int) -> WitnessRecords:
         """Return the shard's records, and those of the shards whose IDs may have moved to it."""
@@ -79,8 +77,10 @@ class ShardRecovery:
 
     async def apply_plan(self) -> dict[int, Header]:
         """Return the first header of each resumed log, by shard index."""
-        epochs = [shard.latest_epoch for shard in self.layout.shards.values()]
-        min_epoch = max([*epochs, *(record.epoch for record in self._latest_records.values())]) + 1
+        epochs = [
+            max(shard.latest_epoch, shard.head.epoch) for shard in self.layout.shards.values() if shard.head
+        ]
+        min_epoch = max([0, *epochs, *(record.epoch for record in self._latest_records.values())]) + 1
         headers: dict[int, Header] = {}
         for index, step in self.plan.steps.items():
             self.current_index = index
