@@ -7,13 +7,13 @@ their time; [the manual](../docs/README.md) describes it today.
 
 | Question | Entries |
 | --- | --- |
-| How does an answer survive its replica? | [A stream's life](decisions/stream-lifecycle.md), [real engines](decisions/http-engine.md), [tool calls and reasoning](decisions/resumable-answers.md), [hung engines](decisions/engine-progress.md), [their four states](decisions/progress-states.md), [parsers](decisions/parser-probes.md), [Messages as a chat](decisions/messages-through-chat.md) |
+| How does an answer survive its replica? | [A stream's life](decisions/stream-lifecycle.md), [real engines](decisions/http-engine.md), [tool calls and reasoning](decisions/resumable-answers.md), [hung engines](decisions/engine-progress.md), [their four states](decisions/progress-states.md), [parsers](decisions/parser-probes.md), [Messages as a chat](decisions/messages-through-chat.md), [request fields](decisions/request-fields.md) |
 | How does it survive its router or region? | [Reconnection](decisions/streams-survive-routers.md), [slow routers](decisions/slow-routers-and-transports.md), [cut-off routers](decisions/isolated-routers.md), [a lost region](decisions/region-loss.md) |
-| How does a request ID complete only once? | [The ledger](decisions/ledger.md), [confirmations](decisions/commit-confirmation.md), [cold starts](decisions/cold-start.md), [many workers](decisions/ledger-pacing.md), [adding shards](decisions/adding-ledger-shards.md), [losing one](decisions/shard-ownership.md), [partitions](decisions/ledger-forwarding.md), [etcd members](decisions/member-supervisor.md) |
+| How does a request ID complete only once? | [The ledger](decisions/ledger.md), [confirmations](decisions/commit-confirmation.md), [cold starts](decisions/cold-start.md), [many workers](decisions/ledger-pacing.md), [adding shards](decisions/adding-ledger-shards.md), [who owns an ID](decisions/shard-ownership.md), [losing one](decisions/shard-ownership.md), [partitions](decisions/ledger-forwarding.md), [etcd members](decisions/member-supervisor.md) |
 | Which requests are refused? | [Deadlines](decisions/deadline-admission.md), [priorities](decisions/priority-limits.md), [slow processes](decisions/slow-processes.md), [credit](decisions/admission.md), [overloaded routers](decisions/overload-control.md), [one slow worker](decisions/slow-worker.md), [stalls](decisions/stall-tolerance.md), [playout](decisions/link-playout.md) |
 | What happens in a partition? | [Isolated routers](decisions/isolated-routers.md), [a region's loss](decisions/region-loss.md) |
 | Which replica gets a request? | [Routing by conversation](decisions/routing.md), [the link to replicas](decisions/router-link.md), [how many links](decisions/link-budget.md), [cells](decisions/cell-windows.md), [replicas that stall](decisions/stalling-replicas.md) |
-| Which machines are bought, and how many? | [The risk policy](decisions/risk-policy.md), [types, prices and reservations](decisions/buying-capacity.md), [overflow](decisions/overflow.md), [the floor](decisions/replica-floor.md), [storms](decisions/storms.md), [scale-in](decisions/scale-in.md), [headroom for conversations](decisions/cache-headroom.md), [placement by geography](decisions/geographic-placement.md), [waves in all regions](decisions/wide-waves.md), [measuring](decisions/demand-by-usage.md) and [forecasting](decisions/demand-forecast.md) demand |
+| Which machines are bought, and how many? | [The risk policy](decisions/risk-policy.md), [types, prices and reservations](decisions/buying-capacity.md), [overflow](decisions/overflow.md), [the floor](decisions/replica-floor.md), [the order of precedence](decisions/order-of-precedence.md), [storms](decisions/storms.md), [scale-in](decisions/scale-in.md), [headroom for conversations](decisions/cache-headroom.md), [placement by geography](decisions/geographic-placement.md), [waves in all regions](decisions/wide-waves.md), [measuring](decisions/demand-by-usage.md) and [forecasting](decisions/demand-forecast.md) demand |
 | Why is no machine leaked or launched twice? | [Slot records](decisions/slot-lifecycle.md), [clouds without idempotency tokens](decisions/launch-fencing.md), [late refusals](decisions/asynchronous-refusals.md), [Compute Engine](decisions/gce-provider.md), [Azure](decisions/azure-provider.md) |
 | What keeps customers and replicas apart? | [A prompt cache per key](decisions/cache-isolation.md), [a credential per slot](decisions/slot-credentials.md) |
 | When is a replica replaced? | [The health model](decisions/health-model.md), and before it [health](decisions/replica-health.md) and [retirement](decisions/retirement-gate.md) |
@@ -40,6 +40,8 @@ The misses of the full-scale runs [3](bugs/routing/full-scale-run-3.md) and [4](
 | [routing](bugs/routing) | Admission, fairness, and the choice of a replica |
 | [billing](bugs/billing) | Usage records, limits per key, and the keys file |
 | [router](bugs/router) | HTTP, TLS, API keys, workers and load balancers |
+| [billing](bugs/billing) | Token counts, usage records, rate limits and the keys file |
+| [processes](bugs/processes) | Credentials, background tasks and hosts |
 | [ledger](bugs/ledger) | Request IDs, rollbacks and clocks |
 | [stores](bugs/stores) | etcd members, SQLite and their disks |
 | [controller](bugs/controller) | Launches, health, demand, rollouts and status |
