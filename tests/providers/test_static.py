@@ -67,6 +67,19 @@ async def test_agent_gets_the_credential_and_its_failure_sends_the_next_launch_e
     assert len(host_names) == RACK_SIZE
 
 
+async def test_host_that_cannot_create_a_process_is_named_and_blocks_no_other(cloud):
+    provider, broken_host = cloud.create_provider(), cloud.hosts["chat", "host-0"]
+    broken_host._agent_command = ["missing-executable"]
+    machines = [await launch_agent(provider) for _ in range(RACK_SIZE - 1)]
+    with pytest.raises(InsufficientCapacityError, match=r"host host-0.*missing-executable"):
+        await launch_agent(provider)
+    assert set(await provider.list_machines()) == set(machines)
+    assert [x.subject for x in await provider.check_cloud([]) if x.outcome == "failed"] == ["host host-0"]
+    broken_host._agent_command = cloud.agent_command
+    assert (await launch_agent(provider)).identity.machine_id.startswith("host-0.")
+    assert {item.outcome for item in await provider.check_cloud([])} == {"ok"}
+
+
 async def test_unreachable_host_is_named_and_its_machine_is_gone_only_once_it_is_removed(cloud):
     provider = cloud.create_provider()
     machine_id = (await launch_agent(provider)).identity.machine_id

@@ -61,6 +61,8 @@ class StaticProvider:
                 state = await self._call_host(name, StartAgent(request, f"{name}.{slot_id}"))
                 if machine := _find_machine([state], slot_id):
                     return machine
+                if state.start_error:
+                    errors[name] = f"host {name} {state.start_error}"
         raise InsufficientCapacityError(
             "; ".join([f"no host of {reservation_id!r} in {request.offering.zone} is free", *errors.values()])
         )
@@ -82,8 +84,11 @@ class StaticProvider:
         return machine is None or machine.is_terminated
 
     async def check_cloud(self, offerings: Sequence[Offering]) -> list[CheckResult]:
-        _, errors = await self._fetch_states(list(self._hosts))
-        remedy = "Run `spotmesh host` there, with this cluster token and a replica's certificate."
+        states, errors = await self._fetch_states(list(self._hosts))
+        errors |= {name: state.start_error for name, state in states.items() if state.start_error}
+        remedy = (
+            "Start or restart `spotmesh host` there, with this cluster token and a replica's certificate."
+        )
         return [
             CheckResult("failed", f"host {name}", errors[name], remedy)
             if name in errors

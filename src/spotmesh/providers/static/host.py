@@ -74,18 +74,17 @@ class Host:
         self._agent_command = agent_command
         self._agent_address = agent_address
         self._agent: AgentProcess | None = None
+        self._state_without_agent = HostState()
         self._is_closing = False
 
     def get_state(self) -> HostState:
-        return self._agent.get_state() if self._agent else HostState()
+        return self._agent.get_state() if self._agent else self._state_without_agent
 
     def apply_request(self, request: HostRequest) -> HostState:
         agent = self._agent
         if isinstance(request, StartAgent):
             if not self._is_closing and not self.get_state().is_running:
-                # The agent reads the disk. With the same certificate here, its expiry alert covers both.
-                reload_certificates("agent start")
-                self._agent = AgentProcess(self._agent_command, request, self._agent_address)
+                self._start_agent(request)
         elif isinstance(request, StopAgent) and agent and agent.identity.machine_id == request.machine_id:
             agent.stop()
         return self.get_state()
@@ -99,6 +98,17 @@ class Host:
         if self._agent is not None:
             self._agent.stop()
             await self._agent.wait_for_exit()
+
+    def _start_agent(self, request: StartAgent) -> None:
+        """A failure becomes the state: without a reply, the controller could not try another host."""
+        # The agent reads the disk. With the same certificate here, its expiry alert covers both.
+        reload_certificates("agent start")
+        try:
+            self._agent = AgentProcess(self._agent_command, request, self._agent_address)
+        except OSError as error:
+            failure = f"cannot start an agent: {error}"
+            logger.error("%s", failure, extra={"slot_id": request.request.slot_id})
+            self._agent, self._state_without_agent = None, HostState(started_at=time.time(), failure=failure)
 
 
 class ControllerLink(Link[HostRequest]):

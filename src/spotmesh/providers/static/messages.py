@@ -27,12 +27,17 @@ HostRequest = GetState | StartAgent | StopAgent
 
 
 class HostState(msgspec.Struct, frozen=True):
-    """Describes the host's latest agent. identity is None if it has started none."""
+    """Describes the host's latest agent. identity is None if it has started none, or failed to."""
 
     identity: MachineIdentity | None = None
     started_at: float = 0.0
     is_running: bool = False
     failure: str | None = None
+
+    @property
+    def start_error(self) -> str | None:
+        """Why the host's latest attempt created no process."""
+        return None if self.identity else self.failure
 
     def to_machine(self) -> Machine | None:
         if self.identity is None:
