@@ -133,6 +133,11 @@ def test_user_data_powers_off_if_the_agent_cannot_be_started(tmp_path):
     assert "poweroff" in run_user_data(tmp_path, read_options(load_ec2_config(tmp_path), "east"), 1)
 
 
+def test_agents_unit_refuses_a_restart_which_would_end_the_machine(tmp_path):
+    calls = run_user_data(tmp_path, read_options(load_ec2_config(tmp_path), "east"), 0)
+    assert "RefuseManualStop=yes" in calls["install"][: calls["install"].index("[Service]")]
+
+
 @pytest.mark.external
 def test_systemd_accepts_the_agents_unit(tmp_path):
     options = read_options(load_ec2_config(tmp_path, python_executable="/bin/true"), "east")

@@ -25,7 +25,7 @@ def create_install_script(
 ) -> str:
     """Return a script that installs the agent's unit, which powers off when the agent exits or fails.
 
-    The unit runs `module` with `arguments` and --directory. It is enabled, so a machine that reboots or is
+    The unit runs `module` with `arguments` and --directory. It is enabled, so a machine that crashes or is
     recovered on another host has an agent again. The script may run again at a later boot. Its only secret
     is slot_credential, which is valid for this slot alone. stop_command runs without a timeout between the
     agent's exit and the power-off.
@@ -39,6 +39,8 @@ Wants=network-online.target
 After=network-online.target
 SuccessAction=poweroff
 FailureAction=poweroff
+# A restart, as by needrestart after an automatic update, would end the machine.
+RefuseManualStop=yes
 
 [Service]
 ExecStart={command}
