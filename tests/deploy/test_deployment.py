@@ -71,3 +71,10 @@ def test_systemd_accepts_the_unit(role, tmp_path):
     path.write_text(unit.replace("/opt/spotmesh/bin", str(Path(sys.executable).parent)))
     result = subprocess.run(["systemd-analyze", "verify", path], capture_output=True, text=True)
     assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_controllers_unit_reads_the_optional_environment_file_that_the_guide_names():
+    path = "/etc/spotmesh/controller.env"
+    unit = (REPOSITORY_DIRECTORY / "deploy/systemd/spotmesh-controller@.service").read_text()
+    assert f"EnvironmentFile=-{path}" in unit.splitlines()
+    assert path in (REPOSITORY_DIRECTORY / "docs/how-to/deployment.md").read_text()

@@ -56,6 +56,15 @@ def test_invalid_values_are_named(value, message):
     assert message in render_chart("--set", value).stderr
 
 
+def test_pod_labels_reach_only_the_controllers_pods_and_no_selector():
+    label = "azure.workload.identity/use"
+    result = render_chart("--set", r"controller.podLabels.azure\.workload\.identity/use=true")
+    sets = [item for item in yaml.safe_load_all(result.stdout) if item["kind"] == "StatefulSet"]
+    values = {x["metadata"]["name"]: x["spec"]["template"]["metadata"]["labels"].get(label) for x in sets}
+    assert values.pop("chat-controller") == "true" and set(values.values()) == {None}
+    assert not any(label in item["spec"]["selector"]["matchLabels"] for item in sets)
+
+
 class Installation:
     def __init__(self, directory, control_plane, kubelet, port):
         self.directory = directory

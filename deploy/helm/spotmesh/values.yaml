@@ -39,6 +39,7 @@ controller:
   replicas: 3
   # Credentials for other clouds.
   serviceAccountAnnotations: {}
+  podLabels: {}
   env: []
   resources:
     requests: {cpu: 500m, memory: 512Mi}

@@ -23,6 +23,9 @@ spec:
   template:
     metadata:
       labels: {{- $labels | nindent 8 }}
+        {{- range $key, $value := $values.podLabels }}
+        {{ quote $key }}: {{ quote $value }}
+        {{- end }}
       {{- if not $isStore }}
       annotations:
         checksum/config: {{ $configChecksum }}
