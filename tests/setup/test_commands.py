@@ -188,6 +188,14 @@ def test_key_is_added_to_a_valid_group_only(config_file):
     assert lines[-1] == f"{key} flex group=editors" and len(lines) == 2
 
 
+def test_key_addition_does_not_grant_the_key_of_a_cut_last_line(config_file):
+    keys_file = config_file.parent / "secrets" / "api-keys"
+    keys_file.write_text(content := f"sk-{'a' * 48} geography=europe\nsk-{'b' * 48}")
+    with pytest.raises(ConfigError, match="may lack `geography=`"):
+        run_command("keys", "add", "--config", config_file)
+    assert keys_file.read_text() == content
+
+
 def test_key_addition_keeps_the_access_control_list(config_file):
     keys_file, attribute = config_file.parent / "secrets" / "api-keys", "system.posix_acl_access"
     # The result of `setfacl -m u:UID:r` on mode 0600.

@@ -21,6 +21,7 @@ from spotmesh.router.auth.api_keys import (
     OPTION_VALUE_RULE,
     RATE_OPTIONS,
     check_geographies,
+    check_last_line,
     is_option_value,
     load_api_keys,
     read_keys_file,
@@ -47,6 +48,7 @@ def _edit_lines(keys_file: str) -> Iterator[list[str]]:
             directory = os.open(path.parent, os.O_RDONLY)
             stack.callback(os.close, directory)
             fcntl.flock(directory, fcntl.LOCK_EX)
+            check_last_line(path)
             lines = path.read_text(encoding="utf-8-sig").splitlines()
             yield lines
             original = path.stat()

@@ -42,6 +42,7 @@ _match_option_like = re.compile(
     re.IGNORECASE | re.VERBOSE,
 ).match
 """A limit in any spelling or without the space before it, or any NAME=VALUE."""
+_CUT_LINE_MESSAGE = "the last line is ignored until it ends with a newline; it may lack `geography=`"
 _COMPARED_BLOCK_BYTES = 16 << 10
 _ABSENCE_ERRORS = (errno.ENOENT, errno.ENOTDIR)
 _LASTING_ERRORS = (errno.EACCES, errno.EPERM, errno.EISDIR, errno.ELOOP)
@@ -146,6 +147,13 @@ def _parse_lines(content: bytes) -> _Lines:
     return result
 
 
+def check_last_line(path: Path) -> None:
+    """Raise ConfigError if routers ignore that line. An edit would end it, and so grant its key."""
+    content = path.read_bytes()
+    if b"geography=" in content and _lacks_geography(content.rpartition(b"\n")[2]):
+        raise ConfigError(f"{path}: {_CUT_LINE_MESSAGE}")
+
+
 def _lacks_geography(line: bytes) -> bool:
     words = split_line(line.decode(errors="replace"))
     return bool(words) and not any(word.startswith("geography=") for word in words)
@@ -223,9 +231,7 @@ class KeysFile:
             for line_number in self._lines.invalid_line_numbers
         ] or ([] if self.keys else [f"{path}: {problem}"])
         if is_cut:
-            self.errors.insert(
-                0, f"{path}: the last line is ignored until it ends with a newline; it may lack `geography=`"
-            )
+            self.errors.insert(0, f"{path}: {_CUT_LINE_MESSAGE}")
         return changed_secrets
 
     def _apply_content(self, content: bytes) -> set[bytes]:
