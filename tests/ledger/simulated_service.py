@@ -50,6 +50,8 @@ class SimulatedStore(MemoryStore):
         self.generation = 1 if has_generations else None
         self.is_down = False
         self.backup = {}
+        self.allowed_processes = None
+        """If set, all others are cut off."""
         self.clients = set()
         """Those that are open."""
 
@@ -114,7 +116,8 @@ class StoreClient:
 
     async def _wait_for_store(self):
         await asyncio.sleep(STORE_DELAY_S)
-        if self._store.is_down or self._process.is_killed:
+        is_cut_off = self._process not in (self._store.allowed_processes or [self._process])
+        if self._store.is_down or is_cut_off or self._process.is_killed:
             await asyncio.sleep(0 if self._process.is_killed else STORE_TIMEOUT_S)
             raise StoreUnavailableError("down")
         self.generation = self._store.generation

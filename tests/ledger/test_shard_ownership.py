@@ -7,7 +7,7 @@ import pytest
 from spotmesh.ledger import service as service_module
 from spotmesh.ledger.ownership import read_shard
 from spotmesh.protocol.ledger import Verdict
-from tests.ledger.operator_model import simulate_operator
+from tests.ledger.operator_model import BrokenPromiseError, simulate_operator
 from tests.support.ledger_model import format_uuid7_for_shard, make_key, run_now
 
 
@@ -173,17 +173,34 @@ def test_advised_recovery_of_a_removed_shard_leaves_its_parent_serving(shard_cou
         assert get_ownerships(operator) == [(0, 2), (1, 2)]
 
 
-def test_child_that_restored_records_hid_halts_once_its_parent_reaches_its_store(operator):
-    run_steps(operator, "back_up, list_shards 2, reshard, wait 2, stop_store 1")
+def restore_parent_and_control_store(operator):
     operator.restore_control_store()
     operator.restore(0)
     operator.service.run_for(0.3)
     assert operator.recover(0)[0]
     operator.client.forget_ids(1)
+
+
+@pytest.mark.parametrize("stopped_name", ["0-0", "1-0"])
+def test_child_that_restored_records_hid_halts_once_either_shard_reaches_its_store(operator, stopped_name):
+    run_steps(operator, "back_up, list_shards 2, reshard, wait 2, stop_store 1")
+    restore_parent_and_control_store(operator)
     operator.run_step("wait 5")
-    operator.service.stores[1].is_down = False  # It has not restarted, so its server makes no new check.
-    operator.wait(5)
-    assert get_states(operator) == ["active", "halted"]
+    operator.service.stop_servers([stopped_name])
+    operator.service.stores[1].is_down = False  # It has not restarted.
+    run_steps(operator, "wait 0, wait 5")
+    assert run_now(read_shard(operator.service.stores[1])).head.is_halted
+
+
+@pytest.mark.xfail(
+    reason="owners-4: the parent sees a child that was never added", raises=BrokenPromiseError, strict=True
+)
+def test_child_that_only_its_parent_cannot_reach_is_no_second_owner_after_a_restore(operator):
+    run_steps(operator, "back_up, list_shards 2, reshard, wait 2")
+    operator.wait(2)  # A later commit would write the child's record again.
+    operator.service.stores[1].allowed_processes = [operator.service.servers["1-0"]]
+    restore_parent_and_control_store(operator)
+    run_steps(operator, "wait 5, wait 5")
 
 
 def test_commit_that_moves_to_a_child_keeps_its_timeout(operator):

@@ -1,7 +1,7 @@
 """A server compares its log with those of the other shards before it appends. See ownership.py.
 
-It does so at its start, after a recovery or an import, and after its store has restarted. Those are the times
-at which its log can come to own IDs that another shard has too.
+It does so at its start, after a recovery or an import, and after a restart or an outage of its store. At
+those times its log can come to own IDs that another shard has too.
 """
 
 import asyncio
@@ -16,6 +16,7 @@ from spotmesh.ledger.log import RequestLog
 from spotmesh.ledger.ownership import Layout, Ownership, find_owner, list_overlaps, read_layout
 from spotmesh.ledger.recovery import halt_log
 from spotmesh.ledger.session import Session
+from spotmesh.ledger.store_health import MAX_REPLY_AGE_S
 from spotmesh.ledger.witness import WitnessRecord
 from spotmesh.protocol.ledger import MAX_ID_LEAD_MS, RECOVERY_COMMAND, RESHARD_COMMAND
 from spotmesh.store.base import Store, StoreUnavailableError
@@ -137,7 +138,7 @@ class OwnershipCheck:
         self._read_records = read_records
         self._checked_state: _LogState | None = None
         self._last_result = OwnershipResult(OwnershipState.PENDING)
-        self._last_worker_time = self._retry_time = time.monotonic()
+        self._last_worker_time = self._last_reply_time = self._retry_time = time.monotonic()
         self._has_work = asyncio.Event()
 
     @property
@@ -170,8 +171,13 @@ class OwnershipCheck:
             if now - self._last_worker_time >= IDLE_TIMEOUT_S:
                 self._checked_state = None
             self._last_worker_time = now
+        if time.monotonic() - self._last_reply_time > MAX_REPLY_AGE_S:
+            self._checked_state = None  # A parent may have been recovered without this shard's store.
         if self._is_check_due():
             self._has_work.set()
+
+    def record_store_reply(self) -> None:
+        self._last_reply_time = time.monotonic()
 
     def reset(self) -> None:
         """Call after the importer has finished. run() then closes the stores that it has opened."""

@@ -218,6 +218,8 @@ class LedgerService:
         except StoreUnavailableError as error:
             self.health.record_error(error, log.head.get_checkpoint() if is_append else None)
             return False
+        self._ownership.update(self.sessions)
+        self._ownership.record_store_reply()
         self._cold_start.update(self.sessions, generation)
         if self.health.failed_append_head != log.head.get_checkpoint():
             self.health.record_success()
