@@ -222,3 +222,12 @@ def test_importing_shard_that_is_restored_to_a_removed_log_does_not_take_ids_fro
         operator.client.forget_ids = lambda _: None
         operator.run_step("recover 1")
         assert get_ownerships(operator) == [(0, 1), None]
+
+
+def test_one_of_several_shards_resumes_after_its_store_was_full_for_long():
+    with simulate_operator(shard_count=2) as operator:
+        operator.service.stores[1].is_full = True
+        operator.wait(30)
+        operator.service.stores[1].is_full = False
+        operator.run_step("wait 2")
+        assert is_serving(operator)
