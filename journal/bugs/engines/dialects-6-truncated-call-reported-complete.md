@@ -28,5 +28,6 @@ cause now ends with the error that its whole reply already had.
 
 **Cost.** A whole call that is followed by a stop string has `stop` on vLLM, where it had `tool_calls`. On a server without token IDs other than llama.cpp,
 a whole call that uses exactly the limit has `length`. With several choices and no token IDs, the limit cannot be checked.
+On a server that names no stop string, a call with empty arguments counts as cut if the request has stop strings.
 
 **Test.** `tests/agent/http_engine/test_finish_reason.py` holds each stream equal to its whole reply, for 120 seeds on each API and both kinds of server.

@@ -165,3 +165,8 @@ def build_turn(endpoint, call_ids, result_ids):
 def test_tool_results_have_the_order_of_their_calls(endpoint, name, call_ids, result_ids, expected_ids):
     fields = decode_request(endpoint, VLLM, **{name: build_turn(endpoint, call_ids, result_ids) * 2})
     assert fields[name] == build_turn(endpoint, call_ids, expected_ids) * 2
+
+
+@pytest.mark.parametrize("mode", ["auto", "none", "required"])
+def test_tool_choice_object_that_names_only_a_mode_is_that_mode(mode):
+    assert decode_request("chat", LLAMA_CPP, tool_choice={"type": mode})["tool_choice"] == mode

@@ -56,3 +56,10 @@ async def test_request_that_forbids_calls_is_generated_once():
     async with open_grammar_server("Let me see") as (server, engine):
         server.requests.clear()
         assert "summary" in (await run_attempts(engine, "chat", body)).text and len(server.requests) == 1
+
+
+async def test_several_choices_with_tools_and_a_format_are_refused():
+    body = build_body("chat", n=2, tools=TOOLS, **FORMAT_FIELDS["chat"])
+    async with open_grammar_server("Let me see") as (_, engine):
+        status, reply = (await run_attempts(engine, "chat", body)).outcome.result()
+    assert (status, reply["error"]["param"]) == (400, "n")

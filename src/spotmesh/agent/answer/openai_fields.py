@@ -41,6 +41,9 @@ def restrict_tools(fields: JsonObject) -> None:
     if not isinstance(choice, dict):
         return
     match choice:
+        case {"type": "auto" | "none" | "required" as mode}:
+            fields["tool_choice"] = mode
+            return
         case {"allowed_tools": {"mode": mode, "tools": list(tools)}} | {"mode": mode, "tools": list(tools)}:
             pass
         case _:

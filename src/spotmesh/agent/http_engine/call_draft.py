@@ -7,8 +7,9 @@ request runs as it is (journal/bugs/engines/endings-1-output-format-disables-too
 import msgspec
 
 from spotmesh.agent.answer.client_fields import decode_fields
+from spotmesh.agent.answer.errors import create_parameter_error
 from spotmesh.agent.engine import Generation, OutputSource, TokenCounts
-from spotmesh.protocol.resumability import has_output_schema
+from spotmesh.protocol.resumability import CHOICE_COUNT_FIELDS, has_output_schema
 from spotmesh.protocol.usage import TokenUsage
 
 _CALL_MARKERS = (b'"tool_calls":[{', b'"type":"function_call"')
@@ -26,6 +27,9 @@ def create_call_draft(generation: Generation) -> "CallDraft | None":
         fields.get("tools") and has_output_schema(start.endpoint, fields.get)
     ):
         return None
+    if any(fields.get(name) not in (None, 1) for name in CHOICE_COUNT_FIELDS):
+        problem = "must be 1 in a request with both tools and an output format"
+        raise create_parameter_error("n", problem, "unsupported_parameter")
     fields = {name: value for name, value in fields.items() if name not in ("response_format", "text")}
     return CallDraft(generation, msgspec.json.encode(fields))
 
