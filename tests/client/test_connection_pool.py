@@ -65,6 +65,7 @@ async def test_new_request_waits_only_for_the_callers_pool_timeout(tmp_path, is_
         reader.client.timeout = httpx2.Timeout(60, pool=0.2)
         with pytest.raises(httpx2.PoolTimeout):
             await reader.open_stream()
+        reader.client.timeout = httpx2.Timeout(60)
         await reader.call_method(response, "close")
         assert (await reader.open_stream())[0].status_code == 200
         assert not pair.second.dispatcher.streams

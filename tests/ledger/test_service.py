@@ -526,7 +526,9 @@ async def test_worker_that_starts_while_one_shard_is_down_uses_the_other(deploym
     client = deployment.launch_client()
     await wait_until(lambda: asyncio.sleep(0, "s1-0" not in client.unavailable_reason))
     assert not client.is_available_for(make_key(request_ids[0]))
-    await wait_until(lambda: asyncio.sleep(0, client.is_available_for(make_key(request_ids[1]))))
+    if has_restarted:
+        await wait_until(lambda: asyncio.sleep(0, client.is_available_for(make_key(request_ids[1]))))
+    assert client.is_available_for(make_key(request_ids[1]))
 
 
 async def test_unknown_server_name_lists_the_names(deployment):

@@ -125,11 +125,18 @@ def test_repeated_line_cannot_widen_the_geographies(tmp_path, text, expected_geo
                 *("tokens_per_minute:1000", "\\\n geography=europe", "# EU\n\ngeography=europe"),
             )
         ),
-        "KEY,geography=europe",
     ],
 )
-def test_mistyped_limit_revokes_its_key(tmp_path, text):
-    (tmp_path / "keys").write_text(text.replace("KEY", OLD) + f"\n{NEW}\n")
+@pytest.mark.parametrize("is_last_key", [True, False])
+def test_mistyped_limit_revokes_its_key(tmp_path, text, is_last_key):
+    text = text.replace("KEY", OLD)
+    (tmp_path / "keys").write_text(f"{NEW}\n{text}\n" if is_last_key else f"{text}\n{NEW}\n")
+    keys_file = read_keys_file(str(tmp_path / "keys"))
+    assert list(keys_file.keys) == [NEW.encode()] and "geography=NAME" in keys_file.errors[0]
+
+
+def test_key_that_a_comma_joins_to_its_option_is_not_accepted(tmp_path):
+    (tmp_path / "keys").write_text(f"{OLD},geography=europe\n{NEW}\n")
     keys_file = read_keys_file(str(tmp_path / "keys"))
     assert list(keys_file.keys) == [NEW.encode()] and "geography=NAME" in keys_file.errors[0]
 

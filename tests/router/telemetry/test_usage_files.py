@@ -367,7 +367,7 @@ def test_key_id_has_all_bits_of_the_id():
     ],
 )
 def test_bad_input_is_named(tmp_path, name, options, message):
-    (tmp_path / "text").write_text("a\n")
+    (tmp_path / "text").write_text("a\nb\n")
     (tmp_path / "empty").mkdir()
     with pytest.raises(ConfigError, match=message):
         run_usage_command(tmp_path / name, *options)
