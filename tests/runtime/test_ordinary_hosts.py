@@ -12,7 +12,8 @@ from spotmesh.router.process.siblings import bind_socket
 from spotmesh.runtime.admin import call_admin, serve_admin
 from spotmesh.runtime.credentials import load_credentials
 from spotmesh.runtime.link import Link, accept_links
-from tests.support.data_plane import create_config
+from spotmesh.store.member.process import EtcdProcess
+from tests.support.data_plane import create_config, wait_until
 from tests.support.etcd import reserve_address
 
 MAIN_TEMPLATE = """
@@ -66,6 +67,16 @@ def test_closed_standard_descriptors_do_not_abort_the_exit(redirections):
 
 def test_sighup_before_the_event_loop_ends_no_role():
     assert subprocess.run([sys.executable, "-c", EARLY_SIGHUP_SCRIPT, "ledger", "--config=a"]).returncode == 7
+
+
+async def test_sighup_does_not_end_etcd():
+    script = (
+        "import signal; signal.pthread_sigmask(signal.SIG_SETMASK, ()); signal.raise_signal(signal.SIGHUP)"
+    )
+    process = EtcdProcess([sys.executable, "-c", script], 0, [])
+    await wait_until(lambda: process.get_exit_code() is not None)
+    await process.stop(0)
+    assert process.get_exit_code() == 0
 
 
 @pytest.fixture

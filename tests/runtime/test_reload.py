@@ -57,8 +57,10 @@ async def test_connections_to_etcd_use_the_reloaded_certificate(tmp_path):
         store = EtcdStore([member.client_address for member in cluster.config.members.values()], tls)
         with pytest.raises((StoreUnavailableError, TimeoutError)):
             await asyncio.wait_for(read_value(store, "key"), 0.5)
-        for name in ("certificate_file", "key_file", "ca_file"):
+        for name in ("certificate_file", "key_file"):
             shutil.copy(getattr(cluster.tls, name), getattr(tls, name))
+        with open(tls.ca_file, "a") as file:
+            file.write(Path(cluster.tls.ca_file).read_text())
         reload_certificates()
         async with asyncio.timeout(30):
             while True:
@@ -141,3 +143,16 @@ async def test_channels_with_the_earlier_certificate_close_after_their_last_watc
         await wait_until(lambda: not store._retirements)
         assert await read_value(store, "key") == b"2"
         await store.close()
+
+
+@pytest.mark.parametrize("keeps_authority", [False, True])
+def test_ca_file_may_gain_an_authority_but_not_replace_its_only_one(tmp_path, keeps_authority):
+    old, new = (create_authority(tmp_path / name).issue_node_certificate(name, []) for name in ("old", "new"))
+    loaded = load_certificate(old)
+    earlier_files = loaded.files
+    for source, target in zip(astuple(new), astuple(old), strict=True):
+        shutil.copy(source, target)
+    with open(old.ca_file, "ab") as file:
+        file.write(earlier_files.authorities * keeps_authority)
+    reload_certificates()
+    assert (loaded.files != earlier_files) == keeps_authority

@@ -14,10 +14,9 @@
 
 An earlier etcd channel closes once it has no call or watch. An encrypted key is an error, where OpenSSL would have prompted for its password.
 
-**Rejected.**
+**The first fix was incomplete (goals-4).** It verified the certificate only against the new `ca_file`, so that a reload could repair a process that had started with the wrong authority. An independent model tester then copied all three files of the mistyped directory, and the router lost its peers at their next restart. Now `ca_file` must keep an earlier authority, or the earlier ones must accept the new certificate. That repair takes a restart, as the guide says of any change of the authority. The test of etcd's channels had replaced the authority too; it now adds one.
 
-- Requiring that the earlier `ca_file` accepts the new certificate. A process that started with the wrong authority could then not be repaired by a reload. So a foreign certificate that is installed together with its own `ca.crt` is still accepted, as by `validate`.
-- The same checks at the start. A router with an expired certificate still serves clients that do not verify it, and its status says so.
+**Rejected.** The same checks at the start. A router with an expired certificate still serves clients that do not verify it, and its status says so.
 
 **Cost.** A reload makes up to three handshakes in memory.
 

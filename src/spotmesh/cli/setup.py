@@ -112,6 +112,8 @@ def issue_certificate(
     _require_absent([output_directory / f"{name}.crt", output_directory / f"{name}.key"])
     has_authority = (ca_directory / "ca.crt").exists() or (ca_directory / "ca.key").exists()
     authority = load_authority(ca_directory) if has_authority else create_authority(ca_directory)
+    if not has_authority:
+        typer.echo(f"Created a new certificate authority in {ca_directory}", err=True)
     if authority.key.public_key() != authority.certificate.public_key():
         raise ConfigError(f"{ca_directory / 'ca.key'} is not the key of {authority.ca_file}")
     if authority.certificate.not_valid_after_utc < datetime.now(UTC):

@@ -7,6 +7,8 @@ import time
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
+import msgspec
+
 from spotmesh.config.base import ConfigError
 from spotmesh.runtime.credentials import INTERNAL_SERVER_NAME, STORE_ACCESS_NAME
 from spotmesh.runtime.loaded_certificate import CertificateFiles, LoadedCertificate
@@ -78,6 +80,16 @@ def check_certificate(files: CertificateFiles, setting: str, hosts: Iterable[str
         raise ConfigError(f"{setting} is not valid yet")
 
 
+def _check_authorities(old: CertificateFiles, new: CertificateFiles) -> None:
+    """Peers trust the earlier authorities. A certificate of another one needs a ca_file that has both."""
+    assert old.authorities is not None and new.authorities is not None
+    if set(_parse_certificates(old.authorities)).isdisjoint(_parse_certificates(new.authorities)):
+        try:
+            _check_handshake(msgspec.structs.replace(new, authorities=old.authorities), INTERNAL_SERVER_NAME)
+        except ConfigError:
+            raise ConfigError(f"{new.paths[2]} has another authority, which requires a restart") from None
+
+
 def check_replacement(loaded: LoadedCertificate, files: CertificateFiles) -> None:
     """Raise ConfigError unless files can take the place of loaded.files in the running process."""
     from cryptography import x509
@@ -93,6 +105,7 @@ def check_replacement(loaded: LoadedCertificate, files: CertificateFiles) -> Non
         for name in extension.value.get_values_for_type(x509.DNSName)
     ]
     check_certificate(files, files.paths[0], loaded.required_hosts | ({STORE_ACCESS_NAME} & set(old_names)))
+    _check_authorities(loaded.files, files)
     # Links reload their contexts in place, and OpenSSL keeps one certificate for each type of key.
     if type(new_leaf.public_key()) is not type(old_leaf.public_key()):
         raise ConfigError(f"{files.paths[1]} has another type of key, which requires a restart")

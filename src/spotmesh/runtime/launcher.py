@@ -14,12 +14,13 @@ from collections.abc import Sequence
 PR_SET_PDEATHSIG = 1
 
 
-def bind_command_to_parent(command: Sequence[str]) -> list[str]:
+def bind_command_to_parent(command: Sequence[str], ignored_signals: Sequence[int] = ()) -> list[str]:
     """Return the arguments that run command, or raise FileNotFoundError. The child keeps its process ID."""
     executable = shutil.which(command[0])
     if executable is None:
         raise FileNotFoundError(f"{command[0]} is not an executable")
-    return [sys.executable, "-I", "-S", __file__, str(os.getpid()), executable, *command[1:]]
+    signal_numbers = " ".join(f"{number:d}" for number in ignored_signals)
+    return [sys.executable, "-I", "-S", __file__, str(os.getpid()), signal_numbers, executable, *command[1:]]
 
 
 def _set_parent_death_signal(signal_number: int) -> None:
@@ -41,4 +42,6 @@ if __name__ == "__main__":
     if os.getpid() == os.getpgrp() and os.fork() == 0:
         _kill_group_after_leader()
     if os.getppid() == int(sys.argv[1]):
-        os.execv(sys.argv[2], sys.argv[2:])
+        for signal_number in sys.argv[2].split():
+            signal.signal(int(signal_number), signal.SIG_IGN)
+        os.execv(sys.argv[3], sys.argv[3:])

@@ -73,7 +73,7 @@ def run_process(
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, cancel_once)
         asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload)
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGHUP})
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGHUP, signal.SIGINT})
         with contextlib.suppress(asyncio.CancelledError):
             await task
         releaser.cancel()

@@ -11,9 +11,9 @@ _SI_KERNEL = 0x80
 
 
 @contextlib.contextmanager
-def defer_reload_signal() -> Iterator[None]:
-    """Keep a SIGHUP pending until run_process() handles it, also in a child that starts inside the block."""
-    earlier_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGHUP})
+def defer_reload_signal(*other_signals: int) -> Iterator[None]:
+    """Keep SIGHUP and other_signals pending until run_process() handles them, also in a new child."""
+    earlier_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGHUP, *other_signals})
     try:
         yield
     finally:

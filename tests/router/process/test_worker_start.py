@@ -69,6 +69,17 @@ async def test_sighup_during_the_start_ends_no_worker(tmp_path):
         assert await wait_for_workers(supervisor._pool, 1) == [pid]
 
 
+async def test_sigint_during_the_start_logs_no_traceback(tmp_path, capfd):
+    async with run_supervisor(create_config(tmp_path, router={"worker_count": 1})) as supervisor:
+        (pid,) = await wait_until(supervisor._pool.get_pids)
+        # Before the interpreter has its handler, the signal would end the process silently.
+        await wait_until(lambda: "spawn_main" in Path(f"/proc/{pid}/cmdline").read_text(), TIMEOUT_S)
+        await wait_until(lambda: "msgspec" in Path(f"/proc/{pid}/maps").read_text(), TIMEOUT_S)
+        os.kill(pid, signal.SIGINT)
+        await wait_until(lambda: pid not in supervisor._pool.get_pids(), TIMEOUT_S)
+    assert "Traceback" not in capfd.readouterr().err
+
+
 def create_loop_without_buffer():
     def fail_allocation(*_):
         raise ConfigError("no room for the buffer")
@@ -94,6 +105,7 @@ async def test_worker_that_dies_before_it_reads_large_arguments_does_not_block(t
     Path(node.ca_file).write_bytes(b"# comment\n" * 20_000 + Path(node.ca_file).read_bytes())
     config = create_config(tmp_path, router={"worker_count": 1})
     monkeypatch.setattr("multiprocessing.spawn._python_exe", b"/bin/false")
+    monkeypatch.setattr("multiprocessing.resource_tracker.ensure_running", lambda: None)
     monkeypatch.setattr("multiprocessing.resource_tracker.getfd", lambda: 2)
     async with run_supervisor(replace(config, security=replace(config.security, tls=node))) as supervisor:
         await wait_until(lambda: "worker 0 ended" in supervisor._get_unready_reason())

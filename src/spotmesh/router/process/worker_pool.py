@@ -7,8 +7,10 @@ import math
 import multiprocessing
 import os
 import pickle
+import signal
 import socket
 from collections.abc import Callable, Iterable
+from multiprocessing import resource_tracker
 from multiprocessing.process import BaseProcess
 
 import msgspec
@@ -218,9 +220,11 @@ class WorkerPool:
         except FileNotFoundError:
             # multiprocessing passes it to the child. The configuration's paths are absolute.
             os.chdir("/")
+        # The first start of the tracker unblocks SIGINT.
+        resource_tracker.ensure_running()
         with (
             contextlib.closing(InheritedFile(pickle.dumps(arguments))) as arguments_file,
-            defer_reload_signal(),
+            defer_reload_signal(signal.SIGINT),
         ):
             process = multiprocessing.get_context("spawn").Process(
                 target=run_worker,

@@ -5,6 +5,7 @@ import logging
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 from collections.abc import Collection, Sequence
@@ -14,6 +15,7 @@ from spotmesh.config.store import EtcdConfig
 from spotmesh.runtime.certificates import STORE_ACCESS_NAME
 from spotmesh.runtime.launcher import bind_command_to_parent
 from spotmesh.runtime.log_output import open_child_output
+from spotmesh.runtime.signals import defer_reload_signal
 from spotmesh.runtime.sockets import explain_listen_error, list_listen_addresses
 from spotmesh.runtime.tasks import restart_on_error, start_logged_task
 from spotmesh.store.base import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
@@ -127,9 +129,9 @@ class EtcdProcess:
             for key, value in os.environ.items()
             if not key.startswith("ETCD_") and not key.lower().endswith("_proxy")
         }
-        with open_child_output() as output_descriptor:
+        with open_child_output() as output_descriptor, defer_reload_signal():
             self._process = subprocess.Popen(
-                bind_command_to_parent(command),
+                bind_command_to_parent(command, ignored_signals=[signal.SIGHUP]),
                 stdin=subprocess.DEVNULL,
                 stdout=output_descriptor,
                 stderr=output_descriptor,
