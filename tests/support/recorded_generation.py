@@ -83,6 +83,10 @@ class RecordedGeneration:
         usage = self.marker[-1].get("usage", {})
         return choices[-1]["finish_reason"], usage.get("prompt_tokens"), usage.get("completion_tokens")
 
+    @property
+    def has_token(self):
+        return bool(self.token_times)
+
     def record_tokens(self, token_count, source):
         assert not self.outcome.done()
         self.token_times += [self._loop.time()] * token_count

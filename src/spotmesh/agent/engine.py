@@ -28,6 +28,10 @@ class Generation(Protocol):
     @property
     def request(self) -> Start: ...
 
+    @property
+    def has_token(self) -> bool:
+        """This engine has generated some of the answer, withheld or not."""
+
     def record_tokens(self, token_count: int, source: OutputSource | None) -> None:
         """The engine generated tokens. source is None if they are withheld. This is the hot path."""
 

@@ -36,6 +36,10 @@ class _Probe:
         self._meter = replica.meter
         self.progress = replica.meter.record_start(self, self.request.workload.prompt_token_count, now)
 
+    @property
+    def has_token(self) -> bool:
+        return self.progress.token_count > 0
+
     def record_tokens(self, token_count: int, source: OutputSource | None) -> None:
         if token_count:
             self.progress.token_count += token_count

@@ -1,6 +1,7 @@
 """What an agent learns about a server's KV memory."""
 
 import asyncio
+import dataclasses
 
 import pytest
 from aiohttp import web
@@ -56,7 +57,7 @@ async def test_overflow_of_a_shared_context_is_no_failure_and_shows_its_size(
 
 
 class AbortingServer(ParsingServer):
-    """It fails each answer whose request has `user: fail`, and delays those with `user: wait`."""
+    """By `user`, it fails an answer after a token (`fail`) or before (`reject`), or delays it (`wait`)."""
 
     is_dead = False
 
@@ -64,8 +65,11 @@ class AbortingServer(ParsingServer):
         user = (await request.json()).get("user") if request.method == "POST" else None
         if user == "wait":
             await asyncio.sleep(1)
-        if user == "fail" or self.is_dead:
-            return web.Response(body=format_events([{"error": {"code": 500, "message": "No room."}}]))
+        if user in ("fail", "reject") or self.is_dead:
+            events = [{"choices": [{"delta": {"content": "So"}}]}] * (user == "fail")
+            return web.Response(
+                body=format_events([*events, {"error": {"code": 500, "message": "No room."}}])
+            )
         return await super()._handle_request(request)
 
 
@@ -76,6 +80,8 @@ class AbortingServer(ParsingServer):
         (["fail"] * 3, 3000, False, "unavailable", 6000),
         (["fail"] * 3, 10, False, "unavailable", None),
         (["fail"] * 3, 1500, True, "engine_failure", None),
+        (["reject", "fail", "reject"], 1500, False, "unavailable", 4096),
+        (["reject"] * 3, 1500, False, "engine_failure", None),
         (["fail"], 4000, False, "engine_failure", None),
         (["fail", "fail", "wait", "wait"], 1500, False, "engine_failure", None),
     ],
@@ -88,12 +94,22 @@ async def test_error_that_ends_most_answers_of_a_working_server_blames_none(
     server = AbortingServer(is_vllm=False)
     async with server.serve() as url, attach_engine(url) as engine:
         server.is_dead = is_dead
-        generations = [RecordedGeneration(CHAT_BODY | {"user": user}) for user in users]
+        generations = [RecordedGeneration(CHAT_BODY | {"user": user, "max_tokens": 3}) for user in users]
         for generation in generations:
             generation.request.workload.prompt_token_count = prompt_token_count
             engine.start(generation)
         outcomes = await asyncio.gather(*(generation.outcome for generation in generations))
-        assert outcomes[: users.count("fail")] == [expected_cause] * users.count("fail")
+        assert outcomes == ["finished" if user == "wait" else expected_cause for user in users]
         assert engine.kv_capacity_tokens == expected_capacity
         monkeypatch.setattr(kv_monitor, "INFERRED_CAPACITY_STEP_S", 1e-9)
         assert expected_capacity is None or engine.kv_capacity_tokens > expected_capacity
+
+
+async def test_llama_cpp_gets_no_size_from_another_error_than_its_overflow():
+    async with AbortingServer(is_vllm=False).serve() as url, attach_engine(url) as engine:
+        engine.traits = dataclasses.replace(engine.traits, has_timings=True)
+        results = await asyncio.gather(
+            *[run_generation(engine, CHAT_BODY | {"user": "fail"}) for _ in range(3)]
+        )
+        assert {outcome for _, outcome in results} == {"engine_failure"}
+        assert engine.kv_capacity_tokens is None

@@ -49,6 +49,10 @@ class CallDraft:
         self._generation = generation
         self._source: OutputSource | None = None
 
+    @property
+    def has_token(self) -> bool:
+        return self._generation.has_token
+
     def record_tokens(self, token_count: int, source: OutputSource | None) -> None:
         self._source = source or self._source
         self._generation.record_tokens(token_count, None)

@@ -290,7 +290,10 @@ class HttpEngine:
         try:
             await self._run_within_limit(generation)
         except EngineError as error:
-            if not self.traits.is_hosted and await self._kv_monitor.detect_shared_abort(
+            # llama.cpp names its overflow, and an overflow endpoint's memory is not the agent's to manage.
+            if not (
+                self.traits.has_timings or self.traits.is_hosted
+            ) and await self._kv_monitor.detect_shared_abort(
                 generation, error, self._tasks, self.max_model_len
             ):
                 raise EngineUnavailableError(f"{error}, as in most answers", error.engine_message) from None

@@ -25,7 +25,8 @@ ABORT_WINDOW_S = 0.25
 """An error that ends all of a server's answers reaches them within this time."""
 SURVIVAL_TIMEOUT_S = 2.0
 INFERRED_CAPACITY_STEP_S = 600.0
-"""A size that only an abort suggests is added again after each such interval, in case it was wrong."""
+"""A size that only an abort suggests doubles after each such interval, in case it was wrong."""
+MAX_CAPACITY_DOUBLINGS = 16
 _NUMBER = rb"(?:\{.*\})? +(\d+(?:\.\d*)?(?:[eE][-+]?\d{1,2})?)(?:\s|$)"
 _find_shares = re.compile(
     rb"^(?:vllm:kv_cache_usage_perc|vllm:gpu_cache_usage_perc|sglang:token_usage)" + _NUMBER, re.MULTILINE
@@ -76,9 +77,8 @@ class KvMonitor:
     def capacity_tokens(self) -> int | None:
         if self._declared_tokens or not self._inferred_tokens:
             return self._declared_tokens
-        return self._inferred_tokens * (
-            1 + int((time.monotonic() - self._inferred_at) / INFERRED_CAPACITY_STEP_S)
-        )
+        step_count = int((time.monotonic() - self._inferred_at) / INFERRED_CAPACITY_STEP_S)
+        return self._inferred_tokens << min(step_count, MAX_CAPACITY_DOUBLINGS)
 
     async def find_source(self) -> None:
         """Call when the server has started."""
@@ -137,7 +137,8 @@ class KvMonitor:
 
     async def _assess_abort(self, abort: _Abort, context_size: int | None) -> bool:
         await asyncio.sleep(ABORT_WINDOW_S)
-        if 2 * len(abort.failed) <= len(abort.running):
+        # Invalid requests get one message too, but before their first token.
+        if 2 * len(abort.failed) <= len(abort.running) or not any(each.has_token for each in abort.failed):
             return False
         try:
             async with asyncio.timeout(SURVIVAL_TIMEOUT_S):

@@ -45,6 +45,10 @@ class MessagesGeneration:
         self._source: OutputSource | None = None
         self._events = self._entries = b""
 
+    @property
+    def has_token(self) -> bool:
+        return self._generation.has_token
+
     def record_tokens(self, token_count: int, source: OutputSource | None) -> None:
         if source and self.request.is_streaming:
             self._source, source = source, self
