@@ -1,10 +1,13 @@
 """On llama.cpp, an output format applies to the final text, and prevents no tool call."""
 
 import contextlib
+import itertools
+import types
 from dataclasses import replace
 
 import pytest
 
+from spotmesh.agent.http_engine.responses import relay
 from tests.agent.http_engine.fidelity import assemble_answer, build_body, decode_answer, run_attempts
 from tests.agent.http_engine.harness import attach_engine
 from tests.support.parsing_server import ParsingServer
@@ -63,3 +66,12 @@ async def test_several_choices_with_tools_and_a_format_are_refused():
     async with open_grammar_server("Let me see") as (_, engine):
         status, reply = (await run_attempts(engine, "chat", body)).outcome.result()
     assert (status, reply["error"]["param"]) == (400, "n")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="endings-8: a draft withholds its keep-alives")
+async def test_long_draft_has_keep_alive_events(monkeypatch):
+    """Each token takes a second."""
+    monkeypatch.setattr(relay, "time", types.SimpleNamespace(monotonic=itertools.count().__next__))
+    body = build_body("responses", tools=TOOLS, **FORMAT_FIELDS["responses"])
+    async with open_grammar_server('<call>run {"a": "' + "b " * 30 + '"}</call>') as (_, engine):
+        assert (await run_attempts(engine, "responses", body)).outputs
