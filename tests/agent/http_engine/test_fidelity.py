@@ -330,11 +330,12 @@ async def test_call_that_the_limit_or_the_context_truncates_is_incomplete(limit,
         assert (answer[-2]["item"]["status"], answer[-1]["type"]) == ("incomplete", "response.incomplete")
 
 
-@pytest.mark.parametrize("endpoint", ["chat", "responses"])
+@pytest.mark.parametrize("endpoint", ["chat", "messages", "responses"])
 async def test_arguments_that_are_not_json_pass_only_in_the_engines_uncut_answer(endpoint):
     body = build_body(endpoint, tools=TOOLS)
     async with open_server(is_vllm=False, script='So it is<call>run {"a": 1}}</call>') as (server, engine):
-        check_answer(server, endpoint, body, await run_attempts(engine, endpoint, body))
+        if endpoint != "messages":  # Its uncut answer is an error too: see test_finish_reason.py.
+            check_answer(server, endpoint, body, await run_attempts(engine, endpoint, body))
         server.cut_counts = [4]
         assert (await run_attempts(engine, endpoint, body)).outcome.result() == "not_resumable"
 
