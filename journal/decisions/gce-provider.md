@@ -19,7 +19,7 @@ That is a development dependency, because the one document of 5 MB would otherwi
 
 ## Decisions
 
-- **Operations are found by the instance's name**, with a documented regular expression filter. Remembering the operation's name would fail for a new leader.
+- **Operations are found by the instance's name**, with a documented regular expression filter. Remembering the operation's name alone would fail for a new leader, so that is only [a shortcut](../bugs/providers/clouds-3-filtered-lists.md).
 - **A 404 proves nothing by itself.** It ends a machine if a finished deletion, preemption or definite refusal explains it, if another instance has the name, or after 20 s.
   An insert that failed with an internal error explains nothing, because its instance may still appear.
 - **A listed instance that is stopping needs its insert.** A refused instance passes through the stopping states. Reported as stopped, it would count as a successful launch and a boot failure

@@ -115,6 +115,52 @@ async def test_new_leader_learns_of_a_late_stockout_and_leaves_nothing(gce):
     await terminate_machine(gce, identity)
 
 
+def throttle_operation_listings(gce):
+    """As when a zone has so many operations that the quota for filtered lists is used up."""
+    gce.project.get_error = lambda method_id, _: (
+        (403, "rateLimitExceeded") if method_id == "compute.zoneOperations.list" else None
+    )
+
+
+@pytest.mark.parametrize("keeps_instance", [False, True])
+async def test_stockout_of_an_own_launch_needs_no_listing_of_operations(gce, keeps_instance):
+    throttle_operation_listings(gce)
+    gce.compute.assumptions = Assumptions(keeps_failed_instances=keeps_instance)
+    gce.compute.get_insert_error = lambda _: STOCKOUT
+    identity = (await launch_machine(gce, create_request())).identity
+    machine = await observe_end(gce, identity)
+    assert isinstance(machine.refusal, InsufficientCapacityError)
+    if not machine.is_terminated:
+        await terminate_machine(gce, identity)
+    assert not gce.compute.list_resources()
+
+
+async def test_deletion_needs_no_listing_of_operations(gce):
+    throttle_operation_listings(gce)
+    identity = (await launch_machine(gce, create_request())).identity
+    gce.clock.advance(200)
+    await terminate_machine(gce, identity)
+    assert gce.project.method_ids.count("compute.instances.delete") == 1
+
+
+async def test_new_leader_lists_operations_only_after_its_deletion_has_finished(gce):
+    identity = (await launch_machine(gce, create_request())).identity
+    gce.clock.advance(200)
+    gce.provider = gce.create_provider(get_time=gce.clock.get_time)
+    await terminate_machine(gce, identity)
+    assert gce.project.method_ids.count("compute.zoneOperations.list") == 1
+
+
+@with_each_assumption
+async def test_role_without_the_permission_to_get_operations_still_works(gce):
+    gce.project.is_allowed = lambda permission: permission != "compute.zoneOperations.get"
+    gce.compute.get_insert_error = lambda _: STOCKOUT
+    identity = (await launch_machine(gce, create_request())).identity
+    assert isinstance((await observe_end(gce, identity)).refusal, InsufficientCapacityError)
+    await terminate_machine(gce, identity)
+    assert gce.project.method_ids.count("compute.instances.delete") <= 1
+
+
 @with_each_assumption
 async def test_failed_insert_that_boots_later_is_never_reported_as_terminated(gce):
     gce.compute.get_insert_error, gce.compute.late_boot_s = lambda _: (503, "INTERNAL_ERROR"), 15
@@ -213,6 +259,7 @@ async def test_failed_secondary_call_hides_no_running_instance(gce, method_id, l
         await gce.provider.launch_machine(create_request())
     gce.clock.advance(200)
     gce.compute.power_off(gce.compute.inserted_instances[0])
+    gce.provider = gce.create_provider(get_time=gce.clock.get_time)  # It must list the operations.
     gce.project.get_error = lambda name, _: name == method_id and (403, "rateLimitExceeded")
     with pytest.raises(IncompleteListingError) as caught:
         await gce.provider.list_machines()

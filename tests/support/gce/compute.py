@@ -192,6 +192,12 @@ class ComputeFake:
         self._schedule(self.deletion_s, self.disks.pop, (zone, name), None)
         return {"operationType": "delete", "status": "RUNNING"}
 
+    def get_operation(self, zone, name):
+        for item in self.list_operations(zone, 'targetLink eq ".*"'):
+            if item["name"] == name:
+                return item
+        raise FakeApiError(404, "notFound", f"operation {name}")
+
     def list_operations(self, zone, filter_text):
         pattern = re.fullmatch(r'targetLink eq "(.*)"', filter_text)[1]
         latest_time = format_time(self._get_time() - self.assumptions.read_delay_s)
@@ -212,6 +218,7 @@ class ComputeFake:
         zone, name = instance.key
         self.operations.append(
             {
+                "name": f"operation-{len(self.operations)}",
                 "operationType": operation_type,
                 "status": "RUNNING",
                 "zone": zone,

@@ -101,6 +101,8 @@ class ProjectFake:
                 return self._create_page(compute.list_instances(zone, parameters.get("filter")), parameters)
             case "zoneOperations", "list":
                 return self._create_page(compute.list_operations(zone, parameters["filter"]), parameters)
+            case "zoneOperations", "get":
+                return compute.get_operation(zone, parameters["operation"])
             case "disks", "list":
                 return self._create_page(compute.list_disks(zone, parameters["filter"]), parameters)
             case "disks", "get":

@@ -26,6 +26,7 @@ PROJECT_PERMISSIONS = (
     "compute.instances.setMetadata",
     "compute.instances.setServiceAccount",
     "compute.instances.setTags",
+    "compute.zoneOperations.get",
     "compute.zoneOperations.list",
 )
 QUOTA_METRICS = {

@@ -73,6 +73,9 @@ class GceProvider:
         )
         if not insert.target_id:
             raise UnknownOutcomeError(f"the insert of slot {request.slot_id} names no instance ID")
+        self._instances.started_operations.add_operation(
+            offering.zone, get_instance_name(request.slot_id), insert
+        )
         return _create_accepted_machine(request, insert)
 
     async def list_machines(self) -> list[Machine]:

@@ -73,6 +73,7 @@ class Operation(Resource, frozen=True):
     operation_type: str
     status: str
     insert_time: datetime
+    name: str = ""
     target_id: str = ""
     http_error_status_code: int = 0
     error: _Failure = _Failure()
