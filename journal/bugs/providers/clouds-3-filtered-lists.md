@@ -16,4 +16,4 @@
 
 **Tests.** The four cases of `test_stockout_of_an_own_launch_needs_no_listing_of_operations`, `test_deletion_needs_no_listing_of_operations` and `test_new_leader_lists_operations_only_after_its_deletion_has_finished` fail without the fix.
 `test_failed_secondary_call_hides_no_running_instance` now uses a new provider, since the launching one makes no list that could fail.
-The tester's stub had no operation names, so a copy adds them and the `get` method. With it, on real processes, the floor had its instances after 12 s, and no list was rejected.
+The tester's stub had no operation names, so a copy adds them and the `get` method. With it, on real processes, the floor had its instances after 12 s, as in the control. A teardown sent all 60 DELETE calls within a second, and no list was rejected.
