@@ -65,6 +65,13 @@ def test_pod_labels_reach_only_the_controllers_pods_and_no_selector():
     assert not any(label in item["spec"]["selector"]["matchLabels"] for item in sets)
 
 
+def test_routers_stay_in_the_service_while_no_replica_is_ready():
+    documents = yaml.safe_load_all(render_chart().stdout)
+    [routers] = [x for x in documents if (x["kind"], x["metadata"]["name"]) == ("StatefulSet", "chat-router")]
+    [container] = routers["spec"]["template"]["spec"]["containers"]
+    assert container["readinessProbe"]["httpGet"]["path"] == "/readyz?service"
+
+
 class Installation:
     def __init__(self, directory, control_plane, kubelet, port):
         self.directory = directory

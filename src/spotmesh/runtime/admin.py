@@ -91,11 +91,13 @@ async def serve_admin(
     reuse_port: bool = False,
     client_port_tls: CertificateConfig | None = None,
     admin_tokens: Sequence[str] | None = None,
+    is_service_outage: Callable[[str], bool] = lambda _: False,
 ) -> AsyncIterator[None]:
     """Serve /healthz, /readyz, /metrics and routes. All but the two probes require one of admin_tokens.
 
     Those default to the lines of admin_token_file. /metrics also accepts their metrics tokens. It includes
-    the expiry of the certificates in security.tls and client_port_tls.
+    the expiry of the certificates in security.tls and client_port_tls. /readyz?service ignores an unready
+    reason for which is_service_outage holds: one that every process of this role has.
     """
     if admin_tokens is None:
         admin_tokens = load_secrets(security.admin_token_file)
@@ -120,8 +122,10 @@ async def serve_admin(
     async def get_liveness(_: web.Request) -> web.Response:
         return web.Response(text="alive\n")
 
-    async def get_readiness(_: web.Request) -> web.Response:
+    async def get_readiness(request: web.Request) -> web.Response:
         reason = get_unready_reason()
+        if reason and "service" in request.query and is_service_outage(reason):
+            reason = None
         return web.Response(status=503 if reason else 200, text=f"{reason or 'ready'}\n")
 
     async def get_metrics(_: web.Request) -> web.Response:

@@ -70,7 +70,7 @@ spec:
           ports:
             - {name: admin, containerPort: {{ include "spotmesh.adminPort" . }}}
           readinessProbe:
-            httpGet: {scheme: HTTPS, port: admin, path: /readyz}
+            httpGet: {scheme: HTTPS, port: admin, path: {{ eq $role "router" | ternary "/readyz?service" "/readyz" | quote }}}
             periodSeconds: 2
             timeoutSeconds: 2
           {{- if eq $role "router" }}

@@ -18,6 +18,7 @@ from prometheus_client import Metric
 from spotmesh.config.base import split_address
 from spotmesh.config.live import extract_live_settings
 from spotmesh.config.service import ServiceConfig
+from spotmesh.protocol.control import NO_REPLICA_REASON
 from spotmesh.protocol.replicas import REPLICAS_PATH
 from spotmesh.protocol.settings import SETTINGS_PATH
 from spotmesh.protocol.status import RouterStatus
@@ -220,6 +221,7 @@ class Supervisor:
                     self._router.admin_address,
                     self._config.security,
                     get_unready_reason=self._get_unready_reason,
+                    is_service_outage=self._is_service_outage,
                     collect_metrics=self._collect_metrics,
                     routes=[
                         web.get("/status", self._get_status),
@@ -313,6 +315,11 @@ class Supervisor:
         if self._draining.is_set():
             return DRAINING_REASON
         return self._get_start_error() or self._summarize().get_unready_reason()
+
+    def _is_service_outage(self, unready_reason: str) -> bool:
+        """No router has a replica then, so clients gain a refusal with Retry-After from reaching this one."""
+        directory = self._directory
+        return unready_reason == NO_REPLICA_REASON and directory.is_current and not directory.entries
 
     def _get_start_error(self) -> str | None:
         return next(iter(self._pool.start_errors.values()), None)
