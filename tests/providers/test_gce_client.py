@@ -115,6 +115,13 @@ async def test_new_leader_learns_of_a_late_stockout_and_leaves_nothing(gce):
     await terminate_machine(gce, identity)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clouds-10: the boot disk may be pd-standard")
+async def test_older_series_gets_no_standard_disk_by_default(gce):
+    await gce.create_provider(machine_type="n1-standard-8").launch_machine(create_request())
+    [disk] = gce.compute.inserted_instances[0].body["disks"]
+    assert not disk["initializeParams"].get("diskType", "pd-standard").endswith("pd-standard")
+
+
 def throttle_operation_listings(gce):
     """As when a zone has so many operations that the quota for filtered lists is used up."""
     gce.project.get_error = lambda method_id, _: (
