@@ -32,10 +32,13 @@ def start_hosts(start_world):
                 if index not in machines or not machines[index].is_running
             ]
             index = min(free, key=lambda index: machines[index].launched_at if index in machines else 0)
+            if world.preferred_hosts.get(machine.identity.revision) in free:
+                index = world.preferred_hosts[machine.identity.revision]
             machines[index] = machine
             if not can_boot(index, machine.identity.revision):
                 machine.ready_at, machine.engine_error = math.inf, "exited with 1"
 
+        world.preferred_hosts = {}
         world.markets["r0"].on_launch = assign_host
         world.run_for(100)
         return world
@@ -95,3 +98,13 @@ def test_revision_that_boots_nowhere_takes_one_host_and_is_suspended(
         world.run_for(1)
         assert len(world.list_ready_machines()) >= working_count - 1
     assert find_suspension(world.leader.get_status(), "2")
+
+
+def test_host_that_a_bad_revision_took_returns_beside_a_broken_one(start_hosts):
+    world = start_hosts(lambda index, revision: index != 3 and revision == "1")
+    world.run_for(600)
+    # The provider cannot tell a host on which the bad revision failed from the broken one.
+    world.preferred_hosts["1"] = 3
+    world.change_settings(revision="2")
+    world.run_until(lambda: find_suspension(world.leader.get_status(), "2"), 200)
+    world.run_until(lambda: list_serving_revisions(world) == ["1"] * 3, 60)

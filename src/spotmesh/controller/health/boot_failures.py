@@ -183,6 +183,8 @@ class BootFailures:
     ) -> Restrictions:
         """`available_offerings` are those that are usable and did not refuse their last launch."""
         restrictions, streaks = Restrictions(), self.get_offering_streaks(revision)
+        if revision == self.fallback_revision:
+            streaks = {key: item for key, item in streaks.items() if not self._has_untried_host(key, records)}
         if not streaks:
             return restrictions
         if available_offerings <= streaks.keys():
@@ -206,6 +208,24 @@ class BootFailures:
                 restrictions.probe_slot_ids.add(record.slot_id)
                 restrictions.closed_offerings.update(streaks.keys() & self._list_zone_offerings(offering))
         return restrictions
+
+    def _has_untried_host(self, offering: Offering, records: Mapping[str, SlotRecord]) -> bool:
+        """Whether another revision has failed in a reservation, and left a second machine without a replica.
+
+        That machine may work, so the backoff that a broken one causes must not keep it idle.
+        """
+        if not offering.reservation_id or offering.region not in self._config.regions:
+            return False
+        if not any(key == offering and name != self.fallback_revision for name, key in self._streaks):
+            return False
+        reservations = self._config.regions[offering.region].reservations
+        count = sum(
+            item.replica_count for item in reservations if item.reservation_id == offering.reservation_id
+        )
+        used_count = sum(
+            item.offering == offering and key not in self._failed_slot_ids for key, item in records.items()
+        )
+        return count - used_count > 1
 
     def list_warnings(self, revision: str, launch_revision: str) -> list[str]:
         causes = {
