@@ -190,6 +190,8 @@ def test_child_that_restored_records_hid_halts_once_either_shard_reaches_its_sto
     operator.service.stores[1].is_down = False  # It has not restarted.
     run_steps(operator, "wait 0, wait 5")
     assert run_now(read_shard(operator.service.stores[1])).head.is_halted
+    running_name, expected_state = ("1-0", "halted") if stopped_name == "0-0" else ("0-0", "active")
+    assert operator.service.get_status(running_name)["state"] == expected_state
 
 
 @pytest.mark.xfail(
