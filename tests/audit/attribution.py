@@ -35,6 +35,14 @@ def attribute_attempts(record, run_directory):
         ]
 
 
+def count_overflow_requests(run_directory):
+    return sum(
+        kind in REQUEST_START_KINDS
+        for path in (run_directory / "engines/overflow").glob("*.bin")
+        for kind, *_ in ENGINE_RECORD.iter_unpack(path.read_bytes()[ENGINE_HEADER_BYTES:])
+    )
+
+
 def attribute_faults(record, run_directory, routers):
     """routers are those of cluster.json. The audit's own signals name their machines already."""
     launches = [event for event in record.market_events if event["event"] == "launch"]

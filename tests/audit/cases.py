@@ -37,6 +37,13 @@ class Case:
     """These two change sections of WORLD."""
 
 
+@dataclass
+class FeatureCase(Case):
+    """Adds the keys, clients and commands of features.py, two ledger shards and an overflow endpoint."""
+
+    overflow: dict = field(default_factory=lambda: {"max_streams": 60, "price_ratio": 2})
+
+
 def create_event(at_s, event_type, for_s, **keys):
     return {"at_s": at_s, "type": event_type, "for_s": for_s, **keys}
 
@@ -171,5 +178,20 @@ CASES = {
         ],
         requests_per_s=8,
         heavy_tenant_requests_per_s=120,
+    ),
+    "features-together": FeatureCase(
+        "sqlite",
+        60,
+        [create_reclaim(44, ["gcp"], 0.5, 10, notice_s=1)],
+        signals=[
+            (8, "kill_replicas", 1),
+            (27, "kill_worker", 1),
+            (32, "kill_and_restart", "ledger", 0, 1),
+            (38, "pause_replicas", 1, 4),
+            (52, "kill_and_restart", "ledger", 2, 1),
+        ],
+        requests_per_s=8,
+        service={"initial_replicas": 8},
+        replica={"tokens_per_s": 15},
     ),
 }

@@ -21,8 +21,9 @@ BURST_REQUESTS_PER_S = 50
 
 
 class Load:
-    def __init__(self, manifest, seed):
+    def __init__(self, manifest, seed, key_name=""):
         self.attempts = []
+        self._key_name = key_name
         self._manifest = manifest
         self._routers = manifest["routers"]
         self._random = random.Random(seed)
@@ -37,6 +38,7 @@ class Load:
             tenant=tenant or f"light-{draw.randrange(50)}",
             kind=draw.choice(get_args(Kind)),
             is_streaming=draw.random() < 0.85,
+            key_name=self._key_name,
         )
 
     async def send_attempt(self, request, router=None, **options):
@@ -98,12 +100,15 @@ class Load:
     async def replay_completed_requests(self):
         """Send every completed ID again, which exposes a commit that a fault erased."""
         requests = [each.request for each in self.attempts if each.is_marked_complete]
-        requests = [request for request in requests if request.request_id]
+        requests = [
+            request for request in requests if request.request_id and request.key_name == self._key_name
+        ]
 
         async def replay_requests():
             while requests:
                 request = requests.pop()
-                await self._retry_blindly(Request(request.request_id, "replay", 1, request.request_id))
+                replay = Request(request.request_id, "replay", 1, request.request_id, key_name=self._key_name)
+                await self._retry_blindly(replay)
 
         await asyncio.gather(*(replay_requests() for _ in range(REPLAY_CONCURRENCY)))
 

@@ -22,6 +22,8 @@ class Request:
     is_flex: bool = False
     history: list[str] = field(default_factory=list)
     """A chat's earlier messages, the user's and the assistant's in turn."""
+    key_name: str = ""
+    """Of its API key. The harness's own key has none."""
 
     def encode_whole_prompt(self):
         return "".join([*self.history, self.prompt]).encode()
@@ -72,6 +74,13 @@ class Attempt:
     error_code: str | None = None
     machine_ids: list[str] = field(default_factory=list)
     """The machines whose engines logged the request's ID during the attempt."""
+    has_transport: bool = False
+    cuts: list[Literal["before_reply", "during_reply"]] = field(default_factory=list)
+    """The exchanges of a transport that the audit has cut."""
+
+    @property
+    def is_rate_limited(self):
+        return self.error_code == "rate_limit_exceeded"
 
     @property
     def token_count(self):
@@ -108,6 +117,13 @@ class StatusSample:
 
 
 @dataclass
+class CommandResult:
+    name: str
+    exit_code: int
+    output: str
+
+
+@dataclass
 class Record:
     service: dict
     """The scenario's `service` section."""
@@ -129,3 +145,11 @@ class Record:
     planned_exits: list[str] = field(default_factory=list)
     """Each excuses one of exits."""
     peak_load_per_core: float = 0.0
+    commands: list[CommandResult] = field(default_factory=list)
+    limits_by_key_name: dict[str, dict[str, int]] = field(default_factory=dict)
+    usage_records: list[dict] | None = None
+    """The routers' lines of the type `request`, or None if the case has no usage records."""
+    bill_rows: list[dict] = field(default_factory=list)
+    """The output of `spotmesh usage`."""
+    feature_counts: dict[str, int] = field(default_factory=dict)
+    """How often the run exercised each feature of its case."""

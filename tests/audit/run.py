@@ -7,8 +7,15 @@ import os
 import time
 
 from tests.audit.attribution import attribute_attempts, attribute_faults
-from tests.audit.cases import REGION_BY_CLOUD, WORLD
+from tests.audit.cases import REGION_BY_CLOUD, WORLD, FeatureCase
 from tests.audit.checker import is_fleet_converged
+from tests.audit.features import (
+    PLAIN_KEY_NAME,
+    FeatureLoad,
+    collect_feature_results,
+    play_features,
+    prepare_features,
+)
 from tests.audit.load import Load
 from tests.audit.logs import list_exits, list_logged_errors, list_stalled_workers
 from tests.audit.record import Fault, Record, StatusSample
@@ -68,7 +75,10 @@ async def inject_signal(injector, start_time, at_s, method_name, *arguments):
 async def play_case(case, scenario, cluster, injector):
     start_time = cluster.manifest["start_time"]
     end_time = start_time + case.duration_s
-    load = Load(cluster.manifest, scenario["seed"])
+    if isinstance(case, FeatureCase):
+        load = FeatureLoad(cluster.manifest, scenario["seed"], PLAIN_KEY_NAME, [])
+    else:
+        load = Load(cluster.manifest, scenario["seed"])
     record = Record(scenario["service"], scenario["replica"], start_time, load.attempts)
     record.faults = injector.faults
     router_names = [router["name"] for router in cluster.manifest["routers"]]
@@ -81,6 +91,8 @@ async def play_case(case, scenario, cluster, injector):
             tasks.create_task(load.send_heavy_tenant_traffic(case.heavy_tenant_requests_per_s, end_time))
         if case.flex_requests_per_s:
             tasks.create_task(load.send_flex_with_bursts(case.flex_requests_per_s, end_time))
+        if isinstance(case, FeatureCase):
+            tasks.create_task(play_features(cluster, record, injector, scenario["seed"], end_time))
         for step in case.signals:
             tasks.create_task(inject_signal(injector, start_time, *step))
         tasks.create_task(sample_until_converged(cluster, record, end_time))
@@ -93,7 +105,10 @@ async def play_case(case, scenario, cluster, injector):
 def run_case(case, directory, seed):
     scenario = WORLD | {"seed": seed, "events": case.events}
     scenario |= {"service": WORLD["service"] | case.service, "replica": WORLD["replica"] | case.replica}
-    options = "--store", case.store, "--set", "routers.*.worker_count=2"
+    options = ["--store", case.store, "--set", "routers.*.worker_count=2"]
+    if isinstance(case, FeatureCase):
+        scenario["overflow"] = case.overflow
+        options += prepare_features(directory)
     with start_cluster(directory, scenario, *options) as cluster:
         injector = SignalInjector(cluster)
         # A full collection of pytest's heap would pause every client, and be measured as a token gap.
@@ -105,6 +120,8 @@ def run_case(case, directory, seed):
             gc.enable()
             injector.close()
         replica_pids = [machine["pid"] for machine in cluster.list_running_machines()]
+    if isinstance(case, FeatureCase):
+        collect_feature_results(record, cluster.run_directory)
     attribute_attempts(record, cluster.run_directory)
     attribute_faults(record, cluster.run_directory, cluster.manifest["routers"])
     record.logged_errors = list_logged_errors(directory)

@@ -76,6 +76,11 @@ class SignalInjector:
         name = self._get_name("router", index)
         await self._pause_processes(list_children(self._pids[name], b"spawn_main")[:1], for_s, "worker", name)
 
+    async def stall_router(self, index, for_s):
+        """Pause every worker for less than any timeout, which excuses no failure."""
+        name = self._get_name("router", index)
+        await self._pause_processes(list_children(self._pids[name], b"spawn_main"), for_s, "throttle", name)
+
     async def kill_etcd(self, role, index):
         """Its supervisor stays alive."""
         self._record_fault(role, RESTART_S)

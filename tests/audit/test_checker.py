@@ -4,11 +4,12 @@ from dataclasses import replace
 
 import pytest
 
-from tests.audit.checker import LOGIC_CHECKS, TIMING_CHECKS, find_violations
-from tests.audit.record import Attempt, Fault, Record, Request, StatusSample
+from tests.audit.checker import TIMING_CHECKS, find_violations
+from tests.audit.feature_checker import ALL_LOGIC_CHECKS
+from tests.audit.record import Attempt, CommandResult, Fault, Record, Request, StatusSample
 from tests.audit.report import judge_record
 
-CHECKS = LOGIC_CHECKS + TIMING_CHECKS
+CHECKS = ALL_LOGIC_CHECKS + TIMING_CHECKS
 REQUEST = Request("a", "prompt", 3)
 HEADERS = {"x-request-id": "a", "retry-after": "1", "retry-after-ms": "1000"}
 COMPLETE = Attempt(
@@ -51,7 +52,55 @@ RECORD = Record(
     samples=[StatusSample(100, 101, STATUS)],
     market_events=[LAUNCH],
 )
+KEY_REQUEST = replace(REQUEST, key_name="acme")
+BILLED = replace(COMPLETE, request=KEY_REQUEST, completion_ids=["c-1"], has_transport=True)
+CANCELLED = replace(TRUNCATED, request=KEY_REQUEST, completion_ids=["c-1"], ending="hang_up")
+LIMITED = replace(REFUSED, request=KEY_REQUEST, error_code="rate_limit_exceeded", sent_at=102, ended_at=102.1)
+ADMITTED_LATER = replace(BILLED, sent_at=102, first_content_at=102.05, ended_at=102.1)
+USAGE = {"id": "c-1", "key_name": "acme", "outcome": "completed", "prompt_tokens": 2, "completion_tokens": 3}
+BILL_ROW = USAGE | {"requests": 1}
+LIMITED_ROW = {"key_name": "acme", "outcome": "limited", "requests": 1}
+FEATURES = {
+    "attempts": [BILLED, LIMITED],
+    "limits_by_key_name": {"acme": {"tokens_per_minute": 4}},
+    "usage_records": [USAGE],
+    "bill_rows": [BILL_ROW, LIMITED_ROW],
+    "commands": [CommandResult("apply", 0, "")],
+    "feature_counts": {"answers of the canary": 1},
+}
+BAD_FEATURES = [
+    ("transport_completion", {"attempts": [replace(TRUNCATED, has_transport=True, ending="broken")]}),
+    ("commands", {"commands": [CommandResult("apply", 1, "")]}),
+    ("feature_coverage", {"feature_counts": {"answers of the canary": 0}}),
+    ("usage_records", {"usage_records": []}),
+    ("usage_records", {"usage_records": [USAGE | {"outcome": "cancelled"}]}),
+    ("usage_records", {"usage_records": [USAGE | {"key_name": "other"}]}),
+    ("usage_records", {"usage_records": [USAGE, USAGE | {"prompt_tokens": 3}]}),
+    ("usage_records", {"attempts": [CANCELLED], "usage_records": []}),
+    ("usage_records", {"attempts": [CANCELLED], "usage_records": [USAGE | {"completion_tokens": 0}]}),
+    ("usage_records", {"attempts": [CANCELLED], "usage_records": [USAGE | {"completion_tokens": 4}]}),
+    ("bill", {"bill_rows": [LIMITED_ROW]}),
+    ("bill", {"bill_rows": [BILL_ROW]}),
+    ("bill", {"bill_rows": [BILL_ROW | {"requests": 2}, LIMITED_ROW]}),
+    ("bill", {"bill_rows": [BILL_ROW | {"completion_tokens": 4}, LIMITED_ROW]}),
+    ("limit_enforced", {"attempts": [BILLED, ADMITTED_LATER]}),
+    (
+        "limit_enforced",
+        {
+            "attempts": [BILLED, BILLED, ADMITTED_LATER],
+            "limits_by_key_name": {"acme": {"requests_per_minute": 1}},
+        },
+    ),
+    ("no_false_limit", {"limits_by_key_name": {"acme": {}}}),
+    ("no_false_limit", {"limits_by_key_name": {"acme": {"tokens_per_minute": 20}}}),
+    ("no_false_limit", {"attempts": [COMPLETE, LIMITED]}),
+    (
+        "no_false_limit",
+        {"attempts": [BILLED, LIMITED, LIMITED], "limits_by_key_name": {"acme": {"requests_per_minute": 2}}},
+    ),
+]
 BAD_RECORDS = [
+    *((check_name, FEATURES | changes) for check_name, changes in BAD_FEATURES),
     ("one_completion", {"attempts": [COMPLETE, COMPLETE]}),
     ("no_internal_error", {"logged_errors": ["Traceback (most recent call last):"]}),
     (
@@ -147,6 +196,7 @@ BAD_RECORDS = [
 
 def test_good_record_has_no_violation():
     assert find_violations(RECORD, CHECKS) == {}
+    assert find_violations(replace(RECORD, **FEATURES), CHECKS) == {}
 
 
 @pytest.mark.parametrize(("check_name", "changes"), BAD_RECORDS)
@@ -192,4 +242,4 @@ def test_only_the_uncached_prefill_is_excused(cached_token_count, is_late):
 
 def test_router_that_is_cut_off_from_the_replicas_may_refuse_connections():
     record = replace(RECORD, attempts=[UNCONNECTED], faults=[PARTITION])
-    assert "explicit_error" not in find_violations(record, LOGIC_CHECKS)
+    assert "explicit_error" not in find_violations(record, ALL_LOGIC_CHECKS)
