@@ -1,1 +1,4 @@
-"""A black-box check of the promises. It imports nothing from spotmesh. Run `python -m tests.audit`."""
+"""A black-box check of the promises. Run `python -m tests.audit`.
+
+It imports only the transport from spotmesh, as code under test.
+"""

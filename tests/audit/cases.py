@@ -192,6 +192,6 @@ CASES = {
         ],
         requests_per_s=8,
         service={"initial_replicas": 8},
-        replica={"tokens_per_s": 15},
+        replica={"tokens_per_s": 8, "rated_streams": 18},
     ),
 }

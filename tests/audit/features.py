@@ -27,7 +27,7 @@ LIMITED_REQUESTS_PER_S = 2.5
 LARGE_PROMPT_SHARE = 0.1
 LARGE_PROMPT_BYTES = (300_000, 500_000)
 STALL_SHARE = 0.5
-BURST_AT_S, BURST_DURATION_S, BURST_REQUESTS_PER_S = 14, 3, 35
+BURST_AT_S, BURST_DURATION_S, BURST_REQUESTS_PER_S = 14, 4, 35
 CANARY_AT_S, APPLY_AT_S = 3, 24
 CANARY_REVISION = "canary"
 
@@ -107,7 +107,7 @@ def draw_cuts(draw: random.Random):
         cuts.append(Cut(draw.uniform(0.2, 1)))
         for index in range(draw.randint(0, 2)):
             stalls_router = index == 0 and draw.random() < STALL_SHARE
-            cuts.append(Cut(draw.uniform(0, 0.04), is_before_reply=True, stalls_router=stalls_router))
+            cuts.append(Cut(draw.uniform(0, 0.06), is_before_reply=True, stalls_router=stalls_router))
     return cuts
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import re
 import time
 from dataclasses import dataclass
@@ -21,7 +22,10 @@ CONNECTION_ERRORS = (OSError, asyncio.IncompleteReadError)
 
 @dataclass
 class Cut:
-    """Ends one exchange, delay_s after the reply's first byte or, with is_before_reply, after the request."""
+    """Ends one exchange with the first data that the reply has after delay_s.
+
+    The reconnect may then have missed no token. With is_before_reply, it ends delay_s after the request.
+    """
 
     delay_s: float
     is_before_reply: bool = False
@@ -54,29 +58,28 @@ class CuttingRelay:
             await asyncio.sleep(cut.delay_s)
             self._attempt.cuts.append("before_reply")
             if cut.stalls_router:
-                asyncio.get_running_loop().call_later(STALL_S / 2, writer.close)
+                asyncio.get_running_loop().call_later(0.9 * STALL_S, writer.close)
                 await self._stall_router(router, STALL_S)
             return
+
+        cut_at = time.monotonic() + (cut.delay_s if cut else math.inf)
 
         async def copy_reply():
             with contextlib.suppress(*CONNECTION_ERRORS):
                 while data := await reader.read(READ_BYTES):
                     client_writer.write(data)
+                    if time.monotonic() >= cut_at:
+                        self._attempt.cuts.append("during_reply")
+                        return
 
         async def wait_for_client_close():
             with contextlib.suppress(*CONNECTION_ERRORS):
                 await client_reader.read()
 
-        if cut:
-            client_writer.write(await reader.readexactly(1))
         tasks = [asyncio.create_task(copy_reply()), asyncio.create_task(wait_for_client_close())]
-        done, pending = await asyncio.wait(
-            tasks, timeout=cut and cut.delay_s, return_when=asyncio.FIRST_COMPLETED
-        )
+        _, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         for task in pending:
             task.cancel()
-        if not done:
-            self._attempt.cuts.append("during_reply")
 
 
 async def read_transport_response(response, attempt):
