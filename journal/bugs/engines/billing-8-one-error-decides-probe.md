@@ -13,6 +13,9 @@ If that request fails, all probes start again. A 5xx of `/v1/models`, which deci
 
 **Failed attempt.** The new test, which fails each request of the probes in turn, found one more: a single 404 of the first chat made the agent take the model for a base model.
 
+**A regression.** The parsers' probes each asked for `/tokenize` again, which the repeats turned from 10 requests into 30 on a server without it. The mock of three earlier scripts (apis-1, -4 and -5) takes 3 s for each,
+so their service was not ready within 150 s. Those probes now use the one result of the tokenizer's own probe.
+
 **Rejected.** Never concluding from a 500 or a closed connection. Servers refuse features in both ways, so the agent would never become ready.
 
 **Cost.** Each missing feature costs two or four more small requests at an agent's start.

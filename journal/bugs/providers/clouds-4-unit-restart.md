@@ -8,7 +8,7 @@
 
 **Fix.** The unit has `RefuseManualStop=yes`. systemd then rejects a stop or restart from any tool, and needrestart checks that property itself (`systemd_refuse_restart`). A shutdown still stops the unit. The cost: an operator cannot use `systemctl stop` on it either.
 
-**Not changed.** An orderly reboot still replaces the instance. The guides now say so, and tell users to turn off automatic updates.
+**Not changed.** An orderly reboot still replaces the instance. The guides now say so, and tell users to turn off automatic updates. That half stays open, with the expected failure `test_machine_that_reboots_keeps_its_slot`.
 
 **Rejected.** An exclusion in needrestart's configuration, which covers only that tool.
 

@@ -35,3 +35,17 @@ async def test_no_single_error_changes_what_the_probes_conclude(monkeypatch, sta
     request_count, expected = await probe_server()
     for index in range(request_count):
         assert (await probe_server(failed_index=index, status=status))[1] == expected, index
+
+
+async def test_missing_tokenizer_is_not_probed_again_for_each_parser():
+    class ServerWithoutTokenizer(FailingServer):
+        async def _handle_request(self, request):
+            if request.path != "/tokenize":
+                return await super()._handle_request(request)
+            texts.append((await request.json())["content"])
+            return web.Response(status=404)
+
+    texts = []
+    async with ServerWithoutTokenizer(is_vllm=True).serve() as url, attach_engine(url) as engine:
+        assert not engine.traits.has_tokenizer
+    assert 0 < len(set(texts)) <= 2

@@ -15,6 +15,18 @@ def test_engine_that_cannot_restart_gets_its_successor_at_once(start_world):
     world.run_until(world.holds_floor, 420)
 
 
+@pytest.mark.xfail(reason="clouds-4: an agent's drain is final", raises=AssertionError, strict=True)
+def test_machine_that_reboots_keeps_its_slot(start_world):
+    world = start_world(build_config(3, 1, load_time_s=100, min_ready_replicas=3))
+    world.run_for(30)
+    machine = world.list_machines()[0]
+    machine.is_draining = True
+    world.run_for(5)
+    machine.is_draining, machine.ready_at = False, world.now + 30
+    world.run_for(120)
+    assert machine.is_running
+
+
 def test_engine_that_restarts_once_keeps_its_machine(start_world):
     world = start_world(build_config(3, 1, load_time_s=100, min_ready_replicas=3))
     world.run_for(30)

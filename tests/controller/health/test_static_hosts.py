@@ -108,3 +108,14 @@ def test_host_that_a_bad_revision_took_returns_beside_a_broken_one(start_hosts):
     world.change_settings(revision="2")
     world.run_until(lambda: find_suspension(world.leader.get_status(), "2"), 200)
     world.run_until(lambda: list_serving_revisions(world) == ["1"] * 3, 60)
+
+
+@pytest.mark.xfail(
+    reason="goals-6: the revision is tried on a working host", raises=AssertionError, strict=True
+)
+def test_bad_revision_takes_no_working_host_beside_a_broken_one(start_hosts):
+    world = start_hosts(lambda index, revision: index != 3 and revision == "1")
+    world.change_settings(revision="2")
+    for _ in range(300):
+        world.run_for(1)
+        assert list_serving_revisions(world) == ["1"] * 3

@@ -55,7 +55,7 @@ async def probe_leading_text(
     fields = build_continued_chat(prefix) if traits.continues_messages else {"messages": [QUESTION]}
     # A parser may strip only the first token, so a second newline would hide the loss.
     fields |= options | {"max_tokens": 1 if text in PREFIXES_BY_WHITESPACE else OPENER_TOKEN_COUNT}
-    for forcing_fields in await _list_forcing_fields(client, text):
+    for forcing_fields in await _list_forcing_fields(client, traits, text):
         # Some reasoning parsers read NO_THINKING, and Mistral's tokenizers refuse it.
         for thinking_fields in (NO_THINKING, {}):
             result = await try_probe(client, fields | forcing_fields | thinking_fields)
@@ -69,10 +69,11 @@ async def probe_leading_text(
     return False
 
 
-async def _list_forcing_fields(client: ServerClient, text: str) -> list[JsonObject]:
+async def _list_forcing_fields(client: ServerClient, traits: EngineTraits, text: str) -> list[JsonObject]:
     """`regex` is SGLang's."""
     # Some tokenizers put a space before the first token.
-    token_ids = await try_request(client, lambda: fetch_token_ids(client, "a" + text))
+    fetch_ids = functools.partial(fetch_token_ids, client, "a" + text)
+    token_ids = await try_request(client, fetch_ids) if traits.has_tokenizer else None
     by_token = list_forcing_fields(token_ids[-1]) if token_ids else []
     # SGLang's parsers hold all text that ends in the start of their tag, as `<<<` does.
     suffix = "" if text in PREFIXES_BY_WHITESPACE else " a"
