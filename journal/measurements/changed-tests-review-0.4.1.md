@@ -1,7 +1,7 @@
 # Review of the changed tests and checkers for 0.4.1
 
 An independent model, which wrote none of the changes, reviewed them. It read every removed or altered line in `tests`, `src/spotmesh/sim` and `docs`
-from a0c583fa to 4e6741b7, and the new test files. No benchmark, example or scenario file changed.
+from a0c583fa to ca9d55b3, and the new test files. No benchmark, example or scenario file changed.
 
 ## Weaker without need, and restored
 
@@ -19,7 +19,7 @@ The product passes each restored test.
 
 | Test or check | Change | Verdict |
 | --- | --- | --- |
-| `sim/check`, `tests/audit` | Fewer faults excuse a request, and a logged traceback or an unplanned exit fails a run. | Stricter. No limit changed. The judge still accepts the usage that 0.4.0 reports after a continuation. |
+| `sim/check`, `tests/audit` | Fewer faults excuse a request, and a logged traceback or an unplanned exit fails a run. The audit has a new case, with more checks. | Stricter. No limit changed. The judge still accepts the usage that 0.4.0 reports after a continuation. |
 | `sim/engine*.py` | A continued answer counts as the tokens that were generated. | Only the reported usage changes, and no timing. |
 | `sim/traffic/resumption.py` | It follows the transport's new router pool. | Same workload. |
 | Expected failures | Each names its exception, and more are strict. Those of fixed bugs pass with their assertions. | Stricter. Partial fixes keep a failing case. |
@@ -43,7 +43,7 @@ The product passes each restored test.
 
 ## Promises of 0.4.0 that the manual now narrows
 
-Each is the cost of a fix.
+All but one are the cost of a fix.
 
 | 0.4.0 | Now | Fix |
 | --- | --- | --- |
@@ -54,7 +54,7 @@ Each is the cost of a fix.
 | An engine's 500 is tried on one more replica. | On two, after its prefill. | loads-7 |
 | A stream leaves a stalled replica after about 1.1 s. | After `stall_timeout_s` if it needs a replay. | dialects-5, known-29 |
 | A usage buffer holds about 30,000 records. | About 25,000, and then totals per key. | reported-3, carried-4 |
-| On EC2, the agent starts again after a reboot. | After a crash. An orderly reboot replaces the instance. | a1dff321 |
+| On EC2, the agent starts again after a reboot. | After a crash. An orderly reboot replaces the instance. | None: clouds-4 is open |
 | An empty ledger starts as a new service. | It first waits for an etcd control store, and for every shard's store. | shards-1, shards-4 |
 
 ## Chance failures
