@@ -47,3 +47,7 @@ Both engines were otherwise idle. Under load, more replays will differ, and end 
 
 **Cost.** Where no replay repeats the answer, the client must retry. A deterministic stream that passes through has a checksum per field in each transcript entry.
 In five alternating runs on a busy machine, an event with `logprobs` took 9.7 to 24.2 µs before (median 14.5), and 19.8 to 34.0 µs after (21.5).
+
+**A regression of the replay.** The new field `digests` added 3 bytes to every entry, because msgspec's `omit_defaults` does not shorten an array. Routers estimate a stream's tokens from those bytes.
+That moved `test_loss_of_replicas_refuses_no_more_cached_conversations_than_short_prompts` from a ratio of 1.37 to 1.54, above its limit of 1.5. Five other seeds gave the same results as before; one of them has 2.42 on 0.4.0 too.
+I first suspected the changes to slow moves and to cancelled prompts, and reverting either changed nothing. An empty field is now omitted, and the test is unchanged.

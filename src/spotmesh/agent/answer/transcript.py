@@ -80,7 +80,8 @@ def get_entry_format(label: str) -> bytes:
 
 
 def encode_entry(entry: Entry) -> bytes:
-    return msgspec.json.encode(entry) + b"\n"
+    """Omit empty digests, which msgspec would encode. Routers estimate tokens from a transcript's size."""
+    return msgspec.json.encode(entry if entry.digests else msgspec.structs.astuple(entry)[:-1]) + b"\n"
 
 
 def decode_transcript(transcript: bytes) -> Prefix:
