@@ -27,6 +27,7 @@ their time; [the manual](../docs/README.md) describes it today.
 [measurements/](measurements) has every large run, failed ones too. Start with [where the time goes](measurements/peak-full-scale.md#where-the-time-goes),
 [conversations at full scale](measurements/agents-full-scale.md) and [four times the fleet](measurements/four-times-sizing.md).
 [The regression scripts, the audit and the soak](measurements/release-cases.md), and [the independent check](measurements/independent-check-release.md), ran again before 0.4.0. So did [the demos and the upgrade](measurements/release-0.4.0.md).
+[Independent testers](measurements/independent-checks-0.4.1.md) and [a review of the changed tests](measurements/changed-tests-review-0.4.1.md) checked the fixes since; the first lists the open leads.
 Earlier are [the first full-scale runs](measurements/full-scale.md), and [the peak result that did not repeat](measurements/peak-0.3.0.md).
 
 ## Bugs

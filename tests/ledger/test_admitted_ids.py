@@ -79,3 +79,15 @@ def test_claim_does_not_complete_an_id_whose_other_completion_was_lost(operator)
     operator.recover(0)
     operator.service.run_for(2)
     assert commit_id(operator, key, token) is Verdict.EXPIRED
+
+
+@pytest.mark.xfail(
+    reason="geo-6: only the server that granted the claim knows it", raises=AssertionError, strict=True
+)
+def test_id_that_expired_during_its_answer_completes_at_another_server(operator):
+    key = create_key(operator, 0.1)
+    token, _ = claim_id(operator, key)
+    complete_other_ids(operator, 2 * RETENTION_S)
+    operator.restart_servers(0)
+    operator.service.run_for(5)
+    assert commit_id(operator, key, token) is Verdict.GRANTED

@@ -1,0 +1,42 @@
+# Independent checks of the fixes after 0.4.0
+
+Independent model testers worked on real processes of one shared 32-core machine, at load averages of 20 to 130. So none of this says anything about timing.
+Each find repeated, and passed with its trigger left out. Its ID finds its entry under [bugs](../README.md#bugs).
+
+## Testers
+
+| Part | Code | What held | Finds | Caused by the fixes |
+| --- | --- | --- | --- | --- |
+| Geographies with link delay, clocks, features together | 0.4.0 | 16,697 calls, 121 faults: no wrong text or second completion | geo-1 to -8 | |
+| Browsers, old libraries, load balancers | 0.4.0 | 1,090 exact answers under cuts, 1,057 under packet loss | browsers-1 to -8 | |
+| Static hosts, tokens, a ledger at its quota | 0.4.0 | 372,000 responses, 28 faults: no second completion | hosts-1 to -9 | |
+| Streams and billing, also beside 0.4.0 | c5941415 on | 16,100 attempts, 168 faults: no wrong text, second completion or traceback | cuts-1 to -7 | cuts-1 to -4, -7 |
+| The runbook with 1, 2 and 4 shards | b7c1fd42 | 7,231 IDs, 24 losses or restores | owners-1 to -4 | owners-1 to -4 |
+| Answers, on llama.cpp and with coding clients | bed6a7af on | 159 of 168 cut streams equal to the uncut one, 8 explicit errors, 1 with a prompt count that also varies uncut | endings-1 to -8 | endings-1, -2, -6, -7, -8 |
+| Controller and processes | ce556a7f | An upgrade from 0.4.0: 496 of 496 requests | goals-1 to -7 | goals-1, -2, -6 |
+
+17 of the 26 finds in the changed code came from the fixes themselves, behind passing tests and scripts. The worst were a canary's replicas retired in a stockout (goals-1), tools that could never be called beside an output format (endings-1), and a second completion after a restore (owners-4).
+
+Two more regressions came from the older checks. [Repeated probes](../bugs/engines/billing-8-one-error-decides-probe.md) kept three earlier scripts' engines unready, and [a longer transcript entry](../bugs/engines/known-29-answers-that-do-not-resume.md) moved an admission test past its limit.
+
+## Scripts and runs
+
+| Run | Code | Result |
+| --- | --- | --- |
+| The testers' 99 cases for streams, answers, shards, billing, the controller and processes | fd89335a | 99 pass. |
+| The 130 cases of earlier releases | 6ab66651 | 124 pass. apis-1, -4 and -5 were the regression above, and pass since. contracts-2 `--internal` fails and storage-7 does not fill its disk, both as on 0.4.0. known-10 had 7 late refusals of 3,589 on loaded cores. |
+| The upgrade from 0.4.0 under traffic | 6ab66651 | Passed: 6,217 IDs completed once each. |
+| The audit's ten earlier cases, with the new check of the logs | 15272834 | 10 pass. |
+| All of CI | d9ed6617 | The timed scenarios failed 10 of 23 at a load average above 100, with overloaded generators and late tokens or refusals. Every other stage passed. |
+
+## Leads that nobody has followed
+
+- **Streams.** Detached answers yield only at rated streams, not when KV memory is full. A replica that was paused during a reconnect may generate a second copy for 75 s. With an unreadable keys file, a continuation gets a final 401 instead of 503.
+  Under TLS, a hang-up with unsent bytes may leave an ID `request_unconfirmed`. A transport's failover after a 503 may charge a limited key three times. A browser's reconnect can wait behind six other answers.
+- **Bills.** A dropped `completed` total, and a later reconnect for its lost end, would be billed twice. A discarded draft on llama.cpp is neither billed nor limited.
+- **Answers.** A non-streaming chat concatenates constant strings of unknown delta fields. A call with empty `arguments` beside a stop string may be reported as cut, on an overflow endpoint or an unrecognized engine.
+  A keep-alive event may keep a withheld answer from restarting on another revision. No tester has attacked the check of a continuation's first tokens, or the changes to hang detection.
+- **Ledger.** A parent that is sealed and lost while its child has copied a revoked record may give a false `request_completed`. An active writer commits nothing for up to 8 s while its ownership check waits for a dead store.
+  `--discard-checkpoint` deletes other shards' records under another count. A stale record that 0.4.0 ignored may halt a shard at the upgrade. The ledger was not tested above 450 requests/s.
+- **Controller.** A router that starts without the control store lacks an applied `geography`. On static hosts, both replicas of a canary may be evicted at once. One worker that cannot start makes its router unready.
+  A static host whose server outlives its agent would serve old weights under a new revision. Three of 1,180 further seeds of the fleet's property test fail, each with a warning in the status.
