@@ -60,6 +60,12 @@ class FeatureLoad(Load):
         super().__init__(manifest | {"api_key": derive_api_key(key_name)}, f"{seed}-{key_name}", key_name)
         self.attempts = attempts
 
+    async def send_attempt(self, request, router=None, **options):
+        # At this case's tokens_per_s, one token that a stop string holds back exceeds MAX_TOKEN_GAP_S.
+        # Transports do stream that kind, since their tokens are not timed.
+        request.is_streaming &= request.kind != "stop"
+        return await super().send_attempt(request, router, **options)
+
     async def send_limited_traffic(self, end_time):
         def start_client():
             request = self.create_request()
