@@ -173,6 +173,14 @@ def test_advised_recovery_of_a_removed_shard_leaves_its_parent_serving(shard_cou
         assert get_ownerships(operator) == [(0, 2), (1, 2)]
 
 
+class AllProcessesExcept:
+    def __init__(self, excluded_process):
+        self._excluded_process = excluded_process
+
+    def __contains__(self, process):
+        return process is not self._excluded_process
+
+
 def restore_parent_and_control_store(operator):
     operator.restore_control_store()
     operator.restore(0)
@@ -194,13 +202,24 @@ def test_child_that_restored_records_hid_halts_once_either_shard_reaches_its_sto
     assert operator.service.get_status(running_name)["state"] == expected_state
 
 
-@pytest.mark.xfail(
-    reason="owners-4: the parent sees a child that was never added", raises=BrokenPromiseError, strict=True
-)
 def test_child_that_only_its_parent_cannot_reach_is_no_second_owner_after_a_restore(operator):
     run_steps(operator, "back_up, list_shards 2, reshard, wait 2")
     operator.wait(2)  # A later commit would write the child's record again.
     operator.service.stores[1].allowed_processes = [operator.service.servers["1-0"]]
+    restore_parent_and_control_store(operator)
+    run_steps(operator, "wait 5, wait 5")
+
+
+@pytest.mark.xfail(
+    reason="owners-4: neither shard can learn of the other", raises=BrokenPromiseError, strict=True
+)
+def test_child_that_is_cut_off_from_both_restored_stores_is_no_second_owner(operator):
+    run_steps(operator, "back_up, list_shards 2, reshard, wait 2")
+    operator.wait(2)
+    service = operator.service
+    service.stores[1].allowed_processes = [service.servers["1-0"]]
+    for store in service.stores[0], service.control_store:
+        store.allowed_processes = AllProcessesExcept(service.servers["1-0"])
     restore_parent_and_control_store(operator)
     run_steps(operator, "wait 5, wait 5")
 

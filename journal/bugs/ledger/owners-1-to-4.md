@@ -12,12 +12,16 @@
 The parent's record is weaker evidence than a recovery that has read every store, because the child may have run meanwhile. So a parent now halts an obsolete log itself,
 and a log counts as obsolete only if the parent's watermark covers all of its UUIDv7 IDs. Otherwise the two are in conflict.
 
-**What remains of owners-4.** If the child keeps its store, and only the parent and the command are cut off from it, both shards own the IDs until that cut heals. The parent's inputs equal those of [shards-7](shards-7-unused-store-blocks-parent.md),
-in which it must serve. The child could poll its parent's store, which would shorten this but not exclude it. That is untried. `test_child_that_only_its_parent_cannot_reach_is_no_second_owner_after_a_restore` is expected to fail.
+**The child polls too.** If the child kept its store, and only the parent and the command were cut off from it, both shards still owned the IDs until that cut healed. The parent's inputs equal those of [shards-7](shards-7-unused-store-blocks-parent.md),
+in which it must serve. So a child now reads the control store every 2 s, and repeats its comparison when a parent's record shows a recovery. My first version read the parent's store each time. It passed every test and script, but would have opened a SQLite file during its restore, as in shards-9. Only that result replaces a verification, so a parent that is merely down changes nothing.
+`test_child_that_only_its_parent_cannot_reach_is_no_second_owner_after_a_restore` was an expected failure, and passes. Until the child halts, an ID that is no UUIDv7, or one dated almost 60 s ahead, can still complete in both. No tester has attacked this change.
+
+**What remains of owners-4.** A child that cannot reach the control store does not learn of the recovery: `test_child_that_is_cut_off_from_both_restored_stores_is_no_second_owner` is expected to fail. 0.4.0 refused that recovery.
+Two fixes are untried. Such a child could stop after 30 s, which would refuse its IDs in any outage of the control store. Or the fix of shards-7 could be undone, which would stop shard 0 after a reboot whenever an unused store is down.
 
 **Why the enumeration missed the first and third.** It excused the IDs of any shard once a log of another count was listed, and never removed a shard without the control store.
 
 **Test.** In `tests/ledger/test_shard_ownership.py`: `test_advised_recovery_of_a_removed_shard_leaves_its_parent_serving`, `test_running_server_creates_no_etcd_client_which_would_read_the_certificate_files`
 and `test_child_that_restored_records_hid_halts_once_either_shard_reaches_its_store`. Each fails without its fix.
 
-**Cost.** While a possible parent's or child's store is down, each server tries to read it every 2 s. After 5 s without its own store, a server of one of several shards first compares the logs.
+**Cost.** While a possible parent's or child's store is down, each server tries to read it every 2 s. Every server of an added shard reads the control store every 2 s. After 5 s without its own store, a server of one of several shards first compares the logs.

@@ -1,7 +1,8 @@
 """A server compares its log with those of the other shards before it appends. See ownership.py.
 
 It does so at its start, after a recovery or an import, and after a restart or an outage of its store. At
-those times its log can come to own IDs that another shard has too.
+those times its log can come to own IDs that another shard has too. A shard other than the first also does so
+when the control store shows a parent's recovery, which may have taken those IDs back.
 """
 
 import asyncio
@@ -24,6 +25,8 @@ from spotmesh.store.reopening import ReopeningStore
 
 POLL_INTERVAL_S = 0.2
 ERROR_RETRY_INTERVAL_S = 2.0
+PARENT_POLL_INTERVAL_S = 2.0
+"""A parent may be recovered without this shard's store. Its recovery refuses UUIDv7 IDs for much longer."""
 IDLE_TIMEOUT_S = MAX_ID_LEAD_MS / 1000
 """After this long without a worker of its layout, the shard may have been removed, and another may have
 completed its UUIDv7 IDs. Until then, the recovery that removed it refuses them."""
@@ -138,6 +141,8 @@ class OwnershipCheck:
         self._read_records = read_records
         self._checked_state: _LogState | None = None
         self._last_result = OwnershipResult(OwnershipState.PENDING)
+        self._parent_epochs: dict[int, int] = {}
+        """In the control store's records, at the last comparison."""
         self._last_worker_time = self._last_reply_time = self._retry_time = time.monotonic()
         self._has_work = asyncio.Event()
 
@@ -198,14 +203,20 @@ class OwnershipCheck:
                 log_state = self._get_log_state()
                 result = await self._check_layout(log_state)
                 if result:
-                    self._checked_state, self._last_result = log_state, result
-                    self._retry_time = time.monotonic() + (
-                        ERROR_RETRY_INTERVAL_S if result.reason else POLL_INTERVAL_S
-                    )
+                    self._record_result(log_state, result)
                     on_result()
                 else:
                     await asyncio.sleep(POLL_INTERVAL_S)
             await self.close_other_stores()
+
+    def _record_result(self, log_state: _LogState, result: OwnershipResult) -> None:
+        """A store that stops answering does not undo a verification."""
+        was_verified = self._checked_state == log_state and self.state is OwnershipState.VERIFIED
+        if not was_verified or result.state is OwnershipState.INVALID:
+            self._checked_state, self._last_result = log_state, result
+        interval_s = ERROR_RETRY_INTERVAL_S if result.reason else POLL_INTERVAL_S
+        is_verified = self._last_result.state is OwnershipState.VERIFIED
+        self._retry_time = time.monotonic() + (PARENT_POLL_INTERVAL_S if is_verified else interval_s)
 
     def _get_log_state(self) -> _LogState:
         log, generation = self._log, self._stores[self._shard_index].generation
@@ -231,7 +242,10 @@ class OwnershipCheck:
         log, state = self._log, self.state
         if not log.is_loaded or log.halt_reason or log.head.shard_count == IMPORTING:
             return False
-        is_final = state in (OwnershipState.VERIFIED, OwnershipState.STAGED, OwnershipState.INVALID)
+        has_parent = self._shard_index > 0 and bool(log.head.position)
+        is_final = state in (OwnershipState.STAGED, OwnershipState.INVALID) or (
+            state is OwnershipState.VERIFIED and not has_parent
+        )
         return state is OwnershipState.PENDING or (not is_final and time.monotonic() >= self._retry_time)
 
     async def _check_layout(self, log_state: _LogState) -> OwnershipResult | None:
@@ -241,6 +255,10 @@ class OwnershipCheck:
         if not other_indexes:
             return OwnershipResult(OwnershipState.VERIFIED)
         records = {} if log_state.is_empty else await self._read_records()
+        parent_epochs = {parent: record.epoch for parent, record in records.items() if parent < index}
+        if self.state is OwnershipState.VERIFIED and parent_epochs.items() <= self._parent_epochs.items():
+            # Opening a parent's SQLite file at each poll could disturb its restore.
+            return self._last_result
         layout = await read_layout(self._stores, [index, *other_indexes], records)
         if (shard := layout.shards.get(index)) is None:
             return None
@@ -250,6 +268,7 @@ class OwnershipCheck:
             return None
         if await self._halt_obsolete_logs(layout, shard.ownership):
             return None
+        self._parent_epochs = parent_epochs
         return judge_log(layout, shard.ownership)
 
     async def _halt_obsolete_logs(self, layout: Layout, ownership: Ownership) -> bool:
