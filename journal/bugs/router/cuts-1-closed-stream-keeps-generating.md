@@ -13,3 +13,6 @@ or is a resume that could be continued again. The agent decides this alone, so i
 A close that the router notices later than that, as behind some TCP proxies, and a cancellation that goes to a dead router, still leave the generation running for 75 s.
 
 **Test.** `test_answer_stops_soon_if_its_client_may_have_closed_without_its_cursor` in `tests/agent/streams/test_retention.py`.
+
+**late-1.** Another independent model tester showed that this rule also stopped a non-streaming answer that had moved once, at every later outage of its client. Such a client has no text, so each time the answer began again: 7 starts, and no end in 45 s.
+Its transport reads every cursor at once, so it now has the rule of a new answer. The test is `test_moved_answer_without_a_stream_keeps_generating_for_an_absent_client`, which fails without that change. The tester's script and its control pass.

@@ -114,6 +114,16 @@ def test_answer_stops_soon_if_its_client_may_have_closed_without_its_cursor(
     assert plane.replicas[0].stream_count == (not is_stopped)
 
 
+def test_moved_answer_without_a_stream_keeps_generating_for_an_absent_client(plane):
+    worker = Worker(plane)
+    worker.start_answer(b"a", 20_000, stream=False)
+    worker.session.generations[1].request.is_resume = True
+    plane.loop.run_for(10)
+    worker.session.detach_stream(1, is_worker_lost=False)
+    plane.loop.run_for(RECONNECT_GRACE_S + SWEEP_S)
+    assert plane.replicas[0].stream_count == 1
+
+
 def test_attach_ends_the_grace_period(plane):
     worker, other_worker = Worker(plane), Worker(plane)
     worker.start_answer(b"a", 2000)

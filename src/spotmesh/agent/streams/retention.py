@@ -67,14 +67,13 @@ class _Answer:
     def may_lack_cursor(self, now: float) -> bool:
         """A client that closes before it has read this answer's cursor cannot cancel it.
 
-        An application that has paused may read a resume's cursor at any later time.
+        An application that has paused in a stream may read a resume's cursor at any later time.
         """
         if self.generation is None or self.attach_number:
             return False
-        is_new = now - self.generation.received_at < CURSOR_DELIVERY_S
-        return (is_new and not self.generation.request.is_resume) or (
-            self.generation.request.is_resume and self.survives_stop
-        )
+        if self.generation.request.is_resume and self.generation.request.is_streaming:
+            return self.survives_stop
+        return now - self.generation.received_at < CURSOR_DELIVERY_S
 
 
 class AnswerStore:
